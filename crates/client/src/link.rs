@@ -209,7 +209,7 @@ impl Link {
             request.header(header::AUTHORIZATION, format!("Bearer {}", credentials.token));
         let request = request.header(header::CONTENT_LENGTH, body.len());
         let request = mark.iter().fold(request, |it, mark| it.header(FOLDER_HEADER, mark.number));
-        let (pieces, stalled) = pace.sending(body, &nodes);
+        let (pieces, stalled) = pace.sending(body, &nodes, &credentials.token);
         let request = request.body(pieces);
         let request = request.map_err(|_| Error::Rejected("the token is malformed".into()))?;
         let response = tokio::select! {

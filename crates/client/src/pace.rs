@@ -4,10 +4,11 @@ use super::line::Nodes;
 use axum::BoxError;
 use bytes::Bytes;
 use ebbtide_protocol::limits;
-use ebbtide_protocol::timeouts::{ANSWER_PATIENCE, NODE_SILENCE};
+use ebbtide_protocol::timeouts::{ANSWER_PATIENCE, HANDSHAKE_PATIENCE, NODE_SILENCE};
 use futures::stream::{self, StreamExt};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::{Body, Incoming};
+use hyper::{Request, header};
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -26,11 +27,12 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// Gives the body, and a future that ends once none of it has been taken for too long.
+    /// Gives the body, and a future that ends once none of it has been taken or stored for too long.
     pub fn sending(
         &mut self,
         body: Bytes,
         to: &Nodes,
+        token: &str,
     ) -> (axum::body::Body, impl Future<Output = ()>) {
         let (len, (taken, mut progress)) = (body.len(), watch::channel(()));
         let pieces = stream::iter((0..len).step_by(PIECE_BYTES)).map(move |start| {
@@ -41,7 +43,7 @@ impl Pace {
             loop {
                 tokio::select! {
                     Ok(()) = progress.changed() => {}
-                    () = self.until_stalled(len as u64, to) => break,
+                    () = self.until_stalled(len as u64, to, Some(token)) => break,
                 }
             }
         };
@@ -58,18 +60,34 @@ impl Pace {
             let frame = tokio::select! {
                 biased;
                 frame = body.frame() => frame,
-                () = self.until_stalled(len, from) => return Err("its answer has stopped".into()),
+                () = self.until_stalled(len, from, None) => return Err("its answer has stopped".into()),
             };
             let Some(frame) = frame else { return Ok(all.into()) };
             all.extend_from_slice(&frame?.into_data().unwrap_or_default());
         }
     }
 
-    /// Ends when a body of this length has stood still for too long, or its node is silent.
-    async fn until_stalled(&mut self, len: u64, nodes: &Nodes) {
+    /// Ends when a body of this length has stood still for too long, or its node is silent. With a
+    /// `token`, the node is first asked whether it is still storing.
+    async fn until_stalled(&mut self, len: u64, nodes: &Nodes, token: Option<&str>) {
         let patience = ANSWER_PATIENCE + Duration::from_secs(len / STORED_BYTES_PER_S);
-        let times = 1 << self.doublings;
-        _ = timeout(patience * times, nodes.until_silent(NODE_SILENCE * times)).await;
-        self.doublings += u32::from(len > PIECE_BYTES as u64 && self.doublings < MOST_DOUBLINGS);
+        let (times, is_large) = (1 << self.doublings, len > PIECE_BYTES as u64);
+        while timeout(patience * times, nodes.until_silent(NODE_SILENCE * times)).await.is_err()
+            && let Some(token) = token.filter(|_| is_large)
+            && timeout(HANDSHAKE_PATIENCE, is_storing(nodes, token)).await == Ok(Some(true))
+        {
+        }
+        self.doublings += u32::from(is_large && self.doublings < MOST_DOUBLINGS);
     }
+}
+
+/// Whether the first of the nodes is passing data on over a slow link.
+async fn is_storing(Nodes { tls, addresses }: &Nodes, token: &str) -> Option<bool> {
+    let only = Nodes { tls: tls.clone(), addresses: addresses[..1].into() };
+    let request = Request::get("/v1/storing").header(header::HOST, &addresses[0]);
+    let request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+    let (_, mut line) = only.connect().await.ok()?;
+    let answer = line.send(request.body(Default::default()).ok()?).await.ok()?;
+    let answer = Limited::new(answer.into_body(), PIECE_BYTES).collect().await.ok()?;
+    serde_json::from_slice(&answer.to_bytes()).ok()
 }

@@ -33,6 +33,7 @@ use ebbtide_protocol::timeouts::{FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTD
 use ebbtide_protocol::{At, Capacity, Error, Result, random};
 use ebbtide_worker::Settings;
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::ops::RangeInclusive;
@@ -455,6 +456,10 @@ impl System {
 impl Host for System {
     async fn call(&self, address: &str, lane: Lane, request: Bytes) -> io::Result<Bytes> {
         self.network.call(address, lane, request).await
+    }
+
+    fn trickles(&self) -> BTreeMap<String, Duration> {
+        self.network.trickles()
     }
 
     async fn is_open(&self, address: &str) -> bool {

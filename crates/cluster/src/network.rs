@@ -6,19 +6,19 @@ use ebbtide_controller::Turnstile;
 use ebbtide_node::{Lane, Node};
 use ebbtide_protocol::credentials::{CONTROL_PROTOCOL, Credentials, NODE_PROTOCOL, RAFT_PROTOCOL};
 use ebbtide_protocol::timeouts::{
-    ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, LINK_STALL, REPLY_TURN, TRANSFER_PATIENCE,
-    UNACKNOWLEDGED,
+    ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, LINK_STALL, REPLY_TURN, SHELF_PATIENCE,
+    TRANSFER_PATIENCE, TRICKLE_TOLD, UNACKNOWLEDGED,
 };
 use ebbtide_protocol::tls::{Connection, dial, limit_unacknowledged, tuned};
-use ebbtide_protocol::wire::{read_frame, write_frame};
+use ebbtide_protocol::wire::{frame_len, read_frame, write_frame};
 use ebbtide_protocol::{At, Result, http};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::os::fd::AsFd;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -41,6 +41,8 @@ pub struct Pool {
     tls: TlsConnector,
     idle: Mutex<HashMap<String, Vec<Connection>>>,
     round_trip: Mutex<Option<Duration>>,
+    /// When each node last said that more of a request had come.
+    trickles: Mutex<BTreeMap<String, Instant>>,
 }
 
 impl Pool {
@@ -52,11 +54,18 @@ impl Pool {
             tls: tls(NODE_PROTOCOL)?,
             idle: Mutex::default(),
             round_trip: Mutex::default(),
+            trickles: Mutex::default(),
         })
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
         *self.round_trip.lock().unwrap()
+    }
+
+    pub fn trickles(&self) -> BTreeMap<String, Duration> {
+        let mut trickles = self.trickles.lock().unwrap();
+        trickles.retain(|_, at| at.elapsed() < SHELF_PATIENCE);
+        trickles.iter().map(|(node, at)| (node.clone(), at.elapsed())).collect()
     }
 
     fn note_round_trip(&self, took: Duration) {
@@ -107,8 +116,8 @@ impl Pool {
         request: &[u8],
     ) -> io::Result<Bytes> {
         let asked = Instant::now();
-        write_frame(&mut connection, request).await?;
-        let reply = read_frame(&mut connection).await?;
+        let note = || _ = self.trickles.lock().unwrap().insert(address.into(), Instant::now());
+        let reply = ask(&mut connection, request, note).await?;
         if reply.len() >= LARGE_REPLY_BYTES {
             write_frame(&mut connection, &[]).await?;
         }
@@ -209,9 +218,45 @@ async fn answer(
         return Ok(());
     }
     loop {
-        let request = timeout(IDLE_LIMIT, read_frame(&mut stream)).await??;
+        let request = read_request(&mut stream).await?;
         send_reply(&mut stream, &node.serve(request).await, &link).await?;
     }
+}
+
+/// Gives the reply. Each empty frame before that says that more of the request has come.
+async fn ask(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    request: &[u8],
+    note_progress: impl Fn(),
+) -> io::Result<Bytes> {
+    let (mut from, mut to) = tokio::io::split(stream);
+    let reply = async {
+        loop {
+            match read_frame(&mut from).await? {
+                frame if frame.is_empty() => note_progress(),
+                reply => return Ok(reply),
+            }
+        }
+    };
+    Ok(tokio::try_join!(write_frame(&mut to, request), reply)?.1)
+}
+
+/// Only the reader can tell how a request is getting on, since the system's buffers hide that from its sender.
+async fn read_request(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Bytes> {
+    let mut header = [0; 8];
+    timeout(IDLE_LIMIT, stream.read_exact(&mut header)).await??;
+    let (mut request, mut told) = (vec![0; frame_len(header)?], tokio::time::Instant::now());
+    let mut rest = &mut request[..];
+    while !rest.is_empty() {
+        if timeout(IDLE_LIMIT, stream.read_buf(&mut rest)).await?? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        if told.elapsed() >= TRICKLE_TOLD {
+            write_frame(stream, &[]).await?;
+            told = tokio::time::Instant::now();
+        }
+    }
+    Ok(request.into())
 }
 
 async fn send_reply(
@@ -257,4 +302,35 @@ async fn large_replies_take_turns_and_silent_callers_keep_none_for_long() {
     });
     let at_once = Duration::ZERO;
     assert_eq!(futures::future::join_all(arrivals).await, [at_once, at_once, REPLY_TURN, at_once]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_hears_of_its_requests_progress_only_while_that_is_slow() {
+    for (pause, least, most) in [(Duration::ZERO, 0, 0), (TRICKLE_TOLD / 2, 30, 34)] {
+        let ((mut caller, near), (mut far, mut node)) =
+            (tokio::io::duplex(64), tokio::io::duplex(64));
+        let (request, notes) = (vec![7; 64 * 64], std::cell::Cell::new(0));
+        let link = async {
+            let ((mut from, mut back), mut piece) = (tokio::io::split(near), [0; 64]);
+            let (mut replies, mut to) = tokio::io::split(&mut far);
+            let forth = async {
+                while let Ok(len @ 1..) = from.read(&mut piece).await {
+                    sleep(pause).await;
+                    tokio::io::AsyncWriteExt::write_all(&mut to, &piece[..len]).await.unwrap();
+                }
+            };
+            tokio::join!(forth, tokio::io::copy(&mut replies, &mut back))
+        };
+        let echo = async {
+            let request = read_request(&mut node).await?;
+            write_frame(&mut node, &request).await
+        };
+        let call =
+            async { tokio::join!(ask(&mut caller, &request, || notes.set(notes.get() + 1)), echo) };
+        tokio::select! {
+            (reply, _) = call => assert_eq!(reply.unwrap(), request),
+            _ = link => unreachable!(),
+        }
+        assert!((least..=most).contains(&notes.get()), "{} notes", notes.get());
+    }
 }

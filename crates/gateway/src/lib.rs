@@ -79,6 +79,7 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .route("/v1/uploads/{hash}", put(uploads::put))
         .route("/v1/uploads/{hash}/parts", post(uploads::missing_parts))
         .route("/v1/uploads/{hash}/parts/{part}", put(uploads::put_part))
+        .route("/v1/storing", get(uploads::is_storing))
         .route("/v1/jobs", get(jobs).post(submit))
         .route("/v1/jobs/{job}", get(status).delete(cancel))
         .route("/v1/jobs/{job}/copies", get(copies))

@@ -43,6 +43,10 @@ pub async fn put(
     stored.map(Json)
 }
 
+pub async fn is_storing(node: Served) -> Json<bool> {
+    Json(node.is_storing_slowly())
+}
+
 pub async fn missing_parts(
     node: Served,
     Extension(user): By,

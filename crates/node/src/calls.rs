@@ -68,8 +68,19 @@ pub enum Request {
 }
 
 impl Request {
+    /// Whether it may take any time, so long as it goes on arriving.
+    fn is_large_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Shelf(store::Request::Put(..) | store::Request::PutSpare(..))
+                | Self::Raft(_, Message::Install(..) | Message::Replace(_))
+        )
+    }
+
     fn lane(&self) -> Lane {
         match self {
+            // A shared connection is ended if its reader falls behind, and its heartbeats would wait.
+            _ if self.is_large_write() => Lane::Bulk,
             Self::Raft(..) => Lane::Raft,
             Self::Logged
             | Self::Build(..)
@@ -125,9 +136,17 @@ impl Calls {
         request: Request,
         patience: Duration,
     ) -> Result<Bytes> {
-        let reply = tokio::time::timeout(patience, self.send(address, request)).await;
-        let silent = |_| Error::Unavailable(format!("node {address} does not answer"));
-        reply.map_err(silent)?
+        let (is_large_write, mut left) = (request.is_large_write(), patience);
+        let mut sending = self.send(address, request);
+        loop {
+            if let Ok(reply) = tokio::time::timeout(left, &mut sending).await {
+                return reply;
+            }
+            left = match self.host.trickles().get(address) {
+                Some(&since) if is_large_write && since < patience => patience - since,
+                _ => return Err(Error::Unavailable(format!("node {address} does not answer"))),
+            };
+        }
     }
 
     /// Boxed, because handling a request may send another.
@@ -288,6 +307,10 @@ impl store::Peers for Calls {
 
     fn zones(&self) -> store::Zones {
         self.node.upgrade().map(|node| node.zones()).unwrap_or_default()
+    }
+
+    fn trickles(&self) -> BTreeMap<String, Duration> {
+        self.host.trickles()
     }
 
     async fn hail(&self, address: &str) -> bool {

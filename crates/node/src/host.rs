@@ -7,6 +7,7 @@ use ebbtide_controller::Log;
 use ebbtide_protocol::{At, Capacity, Result};
 use ebbtide_store::Disk;
 use ebbtide_worker::{Event, Order};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -21,6 +22,9 @@ use tokio::sync::mpsc;
 pub trait Host: Send + Sync {
     /// Has the node at `address` [`serve`](crate::Node::serve) a request, perhaps more than once.
     async fn call(&self, address: &str, lane: Lane, request: Bytes) -> io::Result<Bytes>;
+    /// The nodes that have lately been slow to take a bulk request in, each with how long ago it said
+    /// that more had come.
+    fn trickles(&self) -> BTreeMap<String, Duration>;
     /// Whether a worker's port takes a connection. It may never return.
     async fn is_open(&self, address: &str) -> bool;
     /// Where Raft's tasks run, so that no request to the node can make a vote wait.

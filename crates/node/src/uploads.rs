@@ -101,6 +101,11 @@ impl Node {
         _ = self.ask_leader::<Applied>(renew).await;
     }
 
+    /// Whether it is still passing data on to other nodes, over a slow link.
+    pub fn is_storing_slowly(&self) -> bool {
+        !self.host.trickles().is_empty()
+    }
+
     pub async fn upload(&self, user: &str, hash: Hash, bytes: Bytes) -> Result<()> {
         let upload = blocking(|| Upload::of(&bytes));
         self.upload_from(user, hash, upload, |part| Ok(bytes.slice(part))).await

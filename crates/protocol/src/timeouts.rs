@@ -21,7 +21,7 @@ pub const ELECTION_MIN: Duration = secs(1);
 pub const ELECTION_MAX: Duration = secs(2);
 /// A follower syncs before it answers, which on a slow disk takes many heartbeats.
 pub const RAFT_REPLY_PATIENCE: Duration = secs(3);
-/// For a follower to receive and store the whole ledger.
+/// For a follower to take in more of the whole ledger, or to store it.
 pub const SNAPSHOT_PATIENCE: Duration = secs(30);
 /// How long a new voter may take to copy the ledger.
 pub const LEARNER_PATIENCE: Duration = secs(30);
@@ -253,7 +253,8 @@ pub const DEATH_AWAITED: Duration = secs(5);
 
 // The store, and saved results.
 
-/// A chunk may queue behind many others, on the link and on the disk.
+/// A chunk may queue behind many others, on the link and on the disk. For a write this counts from
+/// when its node last took more in.
 pub const SHELF_PATIENCE: Duration = secs(30);
 /// A node that has waited so long for its disk says so, just before its caller gives up.
 pub const DISK_HUNG: Duration = ms(29_500);
@@ -305,9 +306,12 @@ pub const BURIALS_KEPT: Duration = hours(2 * 24);
 
 /// For a connection and its TLS handshake, with a node that a thousand others call at once.
 pub const HANDSHAKE_PATIENCE: Duration = secs(10);
-/// A shared connection whose packets get nowhere for this long is replaced. A busy or paused node's
-/// system still takes them, so only a cut does that, after which TCP would pause for as long again.
+/// A shared connection whose packets get nowhere for this long is replaced, since after a cut TCP
+/// would pause for as long again. A busy or paused node's system takes them only until its buffer is
+/// full, so snapshots go another way.
 pub const UNACKNOWLEDGED: Duration = secs(2);
+/// While a bulk request is slow to arrive, its sender is told this often that more has.
+pub const TRICKLE_TOLD: Duration = ms(250);
 /// A caller that takes longer over a large reply no longer keeps others waiting for theirs.
 pub const REPLY_TURN: Duration = secs(1);
 /// A connection between nodes that brings no request for this long is closed.
@@ -428,7 +432,7 @@ ascending!(sum(LIFE_CHECK, NODE_SILENCE), sum(ELECTION_MAX, ELECTION_MIN), time(
 ascending!(sum(JOIN_PATIENCE, ELECTION_PATIENCE), ANSWER_PATIENCE);
 ascending!(sum(ELECTION_PATIENCE, SCREENING_PATIENCE), ANSWER_PATIENCE);
 ascending!(TURN_PATIENCE.saturating_mul(2), ELECTION_PATIENCE);
-ascending!(DISK_PATIENCE, DISK_HUNG, SHELF_PATIENCE);
+ascending!(DISK_PATIENCE, sum(DISK_HUNG, TRICKLE_TOLD), SHELF_PATIENCE);
 // Uploads outlast a client's attempts to submit them.
 ascending!(FOLLOWING_PATIENCE, UPLOADS_KEPT);
 // A machine that is remembered has missed no removal, and a result waits for no forgotten one.

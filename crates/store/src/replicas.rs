@@ -8,12 +8,13 @@ use crate::{
 };
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{TryFutureExt, join_all};
+use futures::future::{FutureExt, TryFutureExt, join_all};
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 /// Chunks of one blob that are in flight together.
 pub(crate) const CHUNKS_AT_ONCE: usize = 8;
@@ -21,6 +22,8 @@ pub(crate) const CHUNKS_AT_ONCE: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// So many may be asked at once in place of nodes that have been silent for that long already.
 const MOST_STAND_INS: usize = 2;
+/// A request that nobody waits for any more goes on for so long. Repair makes up for it after that.
+const UNAWAITED: Duration = Duration::from_secs(30);
 
 #[async_trait]
 pub trait Peers: Send + Sync {
@@ -44,6 +47,10 @@ pub trait Peers: Send + Sync {
     /// Whether a node shows that it can be reached, however busy its disk is.
     async fn hail(&self, _node: &str) -> bool {
         true
+    }
+    /// The nodes that have lately been slow to take a write in, each with how long ago more of one came.
+    fn trickles(&self) -> BTreeMap<String, Duration> {
+        BTreeMap::new()
     }
     /// Reaches a node's [`Shelf`](crate::Shelf). Fails in the end if the node does not answer.
     async fn ask(&self, node: &str, request: Request) -> Result<Reply>;
@@ -127,26 +134,30 @@ impl Store {
         read: impl Fn(std::ops::Range<usize>) -> Result<Bytes, E>,
         copies: Copies,
     ) -> Result<(), E> {
-        self.put_chunks(blob, 0..blob.chunks().count() as u64, read, copies).await
+        self.put_chunks(blob, &mut blob.chunks().map(|id| id.index).collect(), read, copies).await
     }
 
-    /// The same for some of its chunks.
-    pub async fn put_chunks<E: From<Error>>(
+    /// The same for the chunks that are `due`, which it takes out as they are stored.
+    pub(crate) async fn put_chunks<E: From<Error>>(
         &self,
         blob: Blob,
-        indices: impl IntoIterator<Item = u64>,
+        due: &mut BTreeSet<u64>,
         read: impl Fn(std::ops::Range<usize>) -> Result<Bytes, E>,
         copies: Copies,
     ) -> Result<(), E> {
         let (read, len) = (&read, blob.len as usize);
-        let writes = indices.into_iter().map(|index| blob.chunk(index)).map(|id| async move {
+        let writes = due.iter().map(|&index| blob.chunk(index)).map(|id| async move {
             let start = id.index as usize * CHUNK_BYTES;
             let payload = read(start..len.min(start + CHUNK_BYTES))?;
             let hash = (payload.len() == len).then_some(blob.hash);
-            Ok(self.put_chunk(id, payload, hash, copies).await?)
+            self.put_chunk(id, payload, hash, copies).await?;
+            Ok::<_, E>(id.index)
         });
-        let writes = stream::iter(writes.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
-        writes.try_collect().await
+        let mut writes = stream::iter(writes.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
+        while let Some(index) = writes.try_next().await? {
+            due.remove(&index);
+        }
+        Ok(())
     }
 
     /// Stores a blob's chunks from `first` on, which the caller has checked against its hash.
@@ -533,14 +544,27 @@ impl Store {
             let any = (got.nodes.len() < copies.required && !unasked.is_empty()).then_some(0);
             Some(unasked.remove(apart.or(any)?))
         };
+        // If writes to several nodes are slow, it is this node's own link that is, and a stand-in for
+        // one that is still moving would only share it.
+        let moving = || {
+            let mut trickles = self.peers.trickles();
+            let is_own = trickles.len() > 1;
+            trickles.retain(|_, since| *since < patience);
+            is_own.then_some(trickles)
+        };
+        let is_moving = |node: &String| moving().is_some_and(|all| all.contains_key(node));
+        let awaited = watch::Sender::new(());
         // Each is a task, so that the copies that are only wanted go on after this returns.
-        let mut ask_next = |got: &Gathered| {
+        let mut ask_next = |got: &Gathered, owing: &mut Vec<String>| {
             let mut tasks = Vec::new();
             while let Some(node) = next(got) {
-                let is_silent = self.unanswered.silence_of(&node) >= patience;
-                let (Self { peers, unanswered, .. }, request) = (self.clone(), request.clone());
+                let is_silent = self.unanswered.silence_of(&node) >= patience && !is_moving(&node);
+                let (store, request, awaited) =
+                    (self.clone(), request.clone(), awaited.subscribe());
+                owing.push(node.clone());
                 tasks.push(tokio::spawn(async move {
-                    (unanswered.awaiting(&node, peers.ask(&node, request)).await, node)
+                    let reply = store.ask_while(awaited, &node, request);
+                    (store.unanswered.awaiting(&node, reply).await, node)
                 }));
                 // If many seem silent, it is this node's own link that is slow.
                 if !is_silent || stand_ins.next().is_none() {
@@ -549,14 +573,27 @@ impl Store {
             }
             tasks
         };
-        let (mut got, mut wait) = (Gathered::default(), patience);
-        let mut open = FuturesUnordered::from_iter((0..copies.wanted).flat_map(|_| ask_next(&got)));
+        let (mut got, mut owing, mut wait) = (Gathered::default(), Vec::new(), patience);
+        let first = (0..copies.wanted).flat_map(|_| ask_next(&got, &mut owing));
+        let mut open = FuturesUnordered::from_iter(first);
         while got.nodes.len() < copies.required || zones.is_some_and(|it| !it.part(&got.nodes)) {
-            match timeout(wait, open.next()).await {
+            let answer = timeout(wait, open.next()).await;
+            if let Ok(Some(Ok((_, node)))) = &answer {
+                owing.retain(|other| other != node);
+            }
+            match answer {
                 // Holders are slow when many read from them, and each further request adds to that.
                 Err(_) if matches!(request, Request::Get(_) | Request::Excerpt(..)) => wait *= 2,
+                Err(_) if let Some(moving) = moving() => {
+                    let hoped = owing.iter().filter(|node| moving.contains_key(*node));
+                    let all = Vec::from_iter(got.nodes.iter().chain(hoped).cloned());
+                    if all.len() >= copies.required && zones.is_none_or(|it| it.part(&all)) {
+                        continue;
+                    }
+                    wait *= 2;
+                }
                 Ok(None) | Err(_) => {}
-                Ok(Some(Ok((Ok(Reply::Missing), _)))) => open.extend(ask_next(&got)),
+                Ok(Some(Ok((Ok(Reply::Missing), _)))) => open.extend(ask_next(&got, &mut owing)),
                 Ok(Some(Ok((Ok(reply), node)))) => {
                     got.nodes.push(node);
                     got.replies.push(reply);
@@ -570,11 +607,27 @@ impl Store {
                 Ok(Some(Ok((Err(error), _)))) => got.failure = Some(error),
                 Ok(Some(Err(ended))) => got.failure = Some(Error::Unavailable(ended.to_string())),
             }
-            open.extend(ask_next(&got));
+            open.extend(ask_next(&got, &mut owing));
             if open.is_empty() {
                 break;
             }
         }
         got
+    }
+
+    /// Or the copies that a slow node is sent would pile up without end.
+    async fn ask_while(
+        &self,
+        mut awaited: watch::Receiver<()>,
+        node: &str,
+        request: Request,
+    ) -> Result<Reply> {
+        tokio::select! {
+            biased;
+            reply = self.peers.ask(node, request) => reply,
+            () = awaited.changed().then(|_| sleep(UNAWAITED)) => {
+                Err(Error::Unavailable(format!("node {node} does not answer")))
+            }
+        }
     }
 }

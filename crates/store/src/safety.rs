@@ -71,25 +71,27 @@ impl Store {
     }
 
     /// As [`Self::put_from`], but however long that takes and whichever machines go meanwhile, all
-    /// of it is safe at the end. Only then does it get its label.
+    /// of it is safe at the end. Only then does it get its label. It writes the chunks that are
+    /// `due`, and leaves those there that another try must write.
     pub async fn save<E: From<Error>>(
         &self,
         blob: Blob,
         name: Hash,
+        due: &mut BTreeSet<u64>,
         read: impl Fn(Range<usize>) -> Result<Bytes, E>,
         copies: Copies,
     ) -> Result<(), E> {
-        let mut due = BTreeSet::from_iter(blob.chunks().map(|id| id.index));
         for is_mending in [false, true] {
-            self.put_chunks(blob, due.clone(), &read, copies).await?;
+            let written = due.clone();
+            self.put_chunks(blob, due, &read, copies).await?;
             let mut shortfall = self.shortfall(blob.chunks(), copies).await;
             // A write that has just settled for one zone has found that no other can take a copy.
             shortfall
-                .retain(|id, lacking| *lacking > 0 || !(is_mending && due.contains(&id.index)));
+                .retain(|id, lacking| *lacking > 0 || !(is_mending && written.contains(&id.index)));
             if shortfall.is_empty() {
                 return Ok(self.label(blob, name, copies).await?);
             }
-            due = shortfall.into_keys().map(|id| id.index).collect();
+            *due = shortfall.into_keys().map(|id| id.index).collect();
         }
         Err(Error::Unavailable("copies were lost while others were being made".into()).into())
     }

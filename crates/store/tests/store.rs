@@ -760,53 +760,110 @@ async fn upkeep_takes_no_memory_for_each_result() {
 }
 
 /// Node 0's link, which all the chunks that it is sending share equally.
+#[derive(Default)]
 struct SlowLink {
-    nodes: Arc<Nodes>,
     bytes_a_second: usize,
+    /// Only the chunks for this node are slow.
+    only_to: Option<String>,
+    /// This node takes none.
+    silent: Option<String>,
     sending: Arc<()>,
+    trickles: Mutex<BTreeMap<String, tokio::time::Instant>>,
+    chunks_sent: Mutex<usize>,
 }
 
+struct Linked(Arc<Nodes>, SlowLink);
+
 #[async_trait]
-impl Peers for SlowLink {
+impl Peers for Linked {
     fn nodes(&self) -> BTreeMap<String, bool> {
-        self.nodes.nodes()
+        self.0.nodes()
+    }
+
+    fn trickles(&self) -> BTreeMap<String, Duration> {
+        self.1
+            .trickles
+            .lock()
+            .unwrap()
+            .iter()
+            .map(|(node, at)| (node.clone(), at.elapsed()))
+            .collect()
     }
 
     async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
-        /// As long as a node waits for another's shelf.
-        const PATIENCE_S: usize = 30;
+        let Self(nodes, link) = self;
+        if link.silent.as_deref() == Some(node) {
+            return std::future::pending().await;
+        }
         if let Request::Put(_, sealed) = &request
             && node != "0"
+            && link.only_to.as_deref().is_none_or(|slow| slow == node)
         {
             let (_share, mut left) =
-                (self.sending.clone(), postcard::to_stdvec(sealed).unwrap().len());
-            for _ in 0..10 * PATIENCE_S {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                let sharers = Arc::strong_count(&self.sending) - 1;
-                left = left.saturating_sub(self.bytes_a_second / 10 / sharers);
-                if left == 0 {
-                    return self.nodes.ask(node, request).await;
-                }
+                (link.sending.clone(), postcard::to_stdvec(sealed).unwrap().len());
+            *link.chunks_sent.lock().unwrap() += left / CHUNK_BYTES;
+            while left > 0 {
+                tokio::time::sleep(Duration::from_millis(250)).await;
+                let sharers = Arc::strong_count(&link.sending) - 1;
+                left = left.saturating_sub(link.bytes_a_second / 4 / sharers);
+                link.trickles.lock().unwrap().insert(node.into(), tokio::time::Instant::now());
             }
-            return Err(Error::Unavailable(format!("node {node} does not answer")));
         }
-        self.nodes.ask(node, request).await
+        nodes.ask(node, request).await
     }
 }
 
-/// Saves 20 MiB on five nodes.
-async fn save_at(megabits: usize) -> Result<()> {
-    let (nodes, bytes) = (Nodes::new(5), content(20 << 20));
-    let link = SlowLink { nodes, bytes_a_second: megabits * 125_000, sending: Arc::default() };
+/// Saves ten chunks on five nodes, and gives the seconds that it took.
+async fn save_over(link: SlowLink) -> (u64, Arc<Linked>) {
+    let (linked, bytes) = (Arc::new(Linked(Nodes::new(5), link)), content(10 * CHUNK_BYTES));
     let blob = Blob { group: GROUP, hash: Hash::of(&bytes), len: bytes.len() as u64, home: None };
-    let (store, copies) = (Store::new(Arc::new(link), "0".into()), Copies { required: 2, ..THREE });
-    store.save(blob, Hash::of(b"name"), |part| Ok(bytes.slice(part)), copies).await
+    let (store, copies) = (Store::new(linked.clone(), "0".into()), Copies { required: 2, ..THREE });
+    let (start, read) = (tokio::time::Instant::now(), |part| Ok::<_, Error>(bytes.slice(part)));
+    store.save(blob, Hash::of(b"name"), &mut (0..10).collect(), read, copies).await.unwrap();
+    (start.elapsed().as_secs(), linked)
 }
 
-/// The link could carry two copies of everything in 34 s, and a chunk in under 2 s.
 #[tokio::test(start_paused = true)]
-#[should_panic = "the slow link saves nothing"]
 async fn a_result_is_saved_over_a_steady_slow_link() {
-    save_at(100).await.unwrap();
-    save_at(10).await.expect("the slow link saves nothing");
+    for megabits in [100, 10, 5, 1] {
+        let bytes_a_second = megabits * 125_000;
+        let (seconds, linked) = save_over(SlowLink { bytes_a_second, ..Default::default() }).await;
+        let sent = *linked.1.chunks_sent.lock().unwrap();
+        assert!(sent <= 30, "{sent} chunks were sent at {megabits} Mbit/s");
+        assert!(seconds <= (30 * CHUNK_BYTES / bytes_a_second) as u64 + 1, "it took {seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_link_does_not_hide_a_silent_node() {
+    let link =
+        SlowLink { bytes_a_second: 1_250_000, silent: Some("1".into()), ..Default::default() };
+    assert!(save_over(link).await.0 < 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_own_link_is_slow_holds_no_write_up_and_is_not_sent_copies_for_ever() {
+    let link = SlowLink { bytes_a_second: 10_000, only_to: Some("1".into()), ..Default::default() };
+    let (seconds, linked) = save_over(link).await;
+    assert!(seconds < 3 && Arc::strong_count(&linked.1.sending) > 1);
+    tokio::time::sleep(Duration::from_secs(31)).await;
+    assert_eq!(Arc::strong_count(&linked.1.sending), 1);
+}
+
+#[tokio::test]
+async fn a_save_that_is_tried_again_writes_only_what_is_left() {
+    let (nodes, bytes) = (Nodes::new(3), content(10 * CHUNK_BYTES));
+    let blob = Blob { group: GROUP, hash: Hash::of(&bytes), len: bytes.len() as u64, home: None };
+    let (store, name, mut due) =
+        (Store::new(nodes, "0".into()), Hash::of(b"name"), (0..10).collect());
+    let reads = Mutex::new(0);
+    let read = |part| {
+        let mut reads = reads.lock().unwrap();
+        *reads += 1;
+        if *reads == 10 { Err(Error::Unavailable("not now".into())) } else { Ok(bytes.slice(part)) }
+    };
+    assert!(store.save(blob, name, &mut due, read, THREE).await.is_err());
+    store.save(blob, name, &mut due, read, THREE).await.unwrap();
+    assert!(reads.into_inner().unwrap() < 20);
+    assert_eq!(store.get(blob).await.unwrap(), bytes);
 }

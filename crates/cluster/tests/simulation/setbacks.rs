@@ -20,7 +20,8 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const SHEDDING: &str = "shedding";
 
-pub const SCENES: [(&str, fn()); 21] = [
+pub const SCENES: [(&str, fn()); 22] = [
+    ("slow links", an_upload_ends_over_slow_links_and_is_sent_few_times),
     ("dead disk", || a_sick_machine_is_left(Ailment::DeadDisk)),
     ("hung disk", || a_sick_machine_is_left(Ailment::HungDisk)),
     ("dying workers", || a_sick_machine_is_left(Ailment::WorkersDie)),
@@ -386,4 +387,19 @@ fn a_large_cluster_sheds_checkpoints_when_no_disk_has_room() {
     user.network.shared().workers.is_scratch_full = false;
     let after = until(&mut storm, &user, job, move |status| has_gained(status, before.recoveries));
     assert!(steps(after.resumed_from) >= steps(before.checkpoint));
+}
+
+/// Each chunk takes longer than a silent node would be waited for.
+fn an_upload_ends_over_slow_links_and_is_sent_few_times() {
+    const BYTES: usize = 8 << 20;
+    let (mut storm, user) = Storm::new(6, 3, None);
+    storm.pass(Duration::from_secs(10));
+    user.network.shared().bandwidth = Some(300_000);
+    let uploads = [vec![chance::any() as u8; BYTES].into(), "small".into()];
+    let send = async move |node: Arc<Node>| crate::users::send(&node, "user", uploads).await;
+    let network = user.network.clone();
+    let sent = async move { network.visit(None, chance::below(6), send).await };
+    storm.complete("an upload", sent).unwrap().unwrap();
+    let sent = user.network.shared().large_bytes_sent;
+    assert!(sent < 4 * BYTES, "{sent} bytes were sent");
 }

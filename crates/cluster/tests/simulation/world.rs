@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_controller::Log;
 use ebbtide_node::{BootstrapRecord, Host, Lane, Node, ScratchFile, Setup, WorkerLink};
+use ebbtide_protocol::timeouts::{SHELF_PATIENCE, TRICKLE_TOLD};
 use ebbtide_protocol::{Capacity, Vectors, stored};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -87,7 +88,14 @@ pub struct Shared {
     pub only_processes_die: bool,
     pub clock_errors_s: Vec<i64>,
     pub workers: Workers,
-    /// How many the first machine has made to the second.
+    /// The bytes a second at which each machine sends its large requests, which share that equally.
+    pub bandwidth: Option<usize>,
+    /// By machine, one for each of those that is on its way.
+    sending: BTreeMap<usize, Arc<()>>,
+    /// When the second machine last had more of one from the first.
+    trickles: BTreeMap<(usize, usize), Duration>,
+    pub large_bytes_sent: usize,
+    /// How many calls the first machine has made to the second.
     pub calls: BTreeMap<(usize, usize), u64>,
 }
 
@@ -120,6 +128,19 @@ impl Network {
             return Err(ErrorKind::ConnectionRefused.into());
         };
         self.travel(from.map(|from| (to, from))).await.map(|()| reply)
+    }
+
+    async fn squeeze(&self, link: (usize, usize), mut bytes: usize) {
+        let Some(rate) = self.shared().bandwidth.filter(|_| bytes > 64 << 10) else { return };
+        let share = self.shared().sending.entry(link.0).or_default().clone();
+        while bytes > 0 {
+            sleep(TRICKLE_TOLD).await;
+            let part =
+                rate as f64 * TRICKLE_TOLD.as_secs_f64() / (Arc::strong_count(&share) - 1) as f64;
+            let (part, mut shared) = (bytes.min(part as usize), self.shared());
+            (bytes, shared.large_bytes_sent) = (bytes - part, shared.large_bytes_sent + part);
+            shared.trickles.insert(link, now());
+        }
     }
 
     /// As with TCP, what was sent during a cut arrives when it heals.
@@ -180,6 +201,7 @@ impl Host for Surroundings {
         if self.network.shared().deaf == Some(machine_at(address)) {
             return std::future::pending().await;
         }
+        self.network.squeeze((self.machine, machine_at(address)), request.len()).await;
         let call = || {
             let request = request.clone();
             let serve = |node: Arc<Node>| async move { node.serve(request).await };
@@ -190,6 +212,13 @@ impl Host for Surroundings {
             Err(error) if error.kind() == ErrorKind::ConnectionReset => call().await,
             reply => reply,
         }
+    }
+
+    fn trickles(&self) -> BTreeMap<String, Duration> {
+        let shared = self.network.shared();
+        let own = shared.trickles.iter().filter(|((from, _), _)| *from == self.machine);
+        let ages = own.map(|(&(_, to), &at)| (address(to), now() - at));
+        ages.filter(|(_, age)| *age < SHELF_PATIENCE).collect()
     }
 
     fn fan_out(&self) -> usize {

@@ -23,6 +23,7 @@ impl Lead {
         let (group, hash) = (self.group(RESULT_SERIAL), result.hash().await?);
         let (blob, unread) = (Blob { group, hash, len: result.len(), home: None }, OnceLock::new());
         let read = |part| result.read(part).inspect_err(|error| _ = unread.set(error.clone()));
+        let mut due = blob.chunks().map(|id| id.index).collect();
         let mut reachable_since = Instant::now();
         let (store, mut pause, mut full_since) = (self.node.store(), Backoff::default(), None);
         loop {
@@ -32,7 +33,9 @@ impl Lead {
                     "too few nodes are up and not drained to hold {} copies of the result",
                     copies.required
                 ))),
-                false => store.save(blob, self.allocation.job.label(), read, copies).await,
+                false => {
+                    store.save(blob, self.allocation.job.label(), &mut due, read, copies).await
+                }
             };
             match saved {
                 // A machine has joined meanwhile.
