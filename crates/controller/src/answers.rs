@@ -106,6 +106,8 @@ pub struct Beat {
     pub member: Member,
     /// Until it has joined.
     pub former: Former,
+    /// Whether its own nodes' file names it as a controller.
+    pub is_named: bool,
     /// Whether the node wants to stop, and so to be given no more work.
     pub leaving: bool,
     /// Whether it has been told that the ledger is whole, or has waited long enough for that.

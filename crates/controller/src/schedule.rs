@@ -35,6 +35,8 @@ pub struct SoftState {
     pub detector: FailureDetector,
     pub clock: super::clock::Clock,
     leaving: BTreeSet<Boot>,
+    /// Those that the operator has named as controllers.
+    pub named: BTreeSet<Boot>,
     round_trips: BTreeMap<Boot, Duration>,
     speeds: BTreeMap<Boot, f64>,
     experience: Experience,
@@ -80,6 +82,7 @@ impl SoftState {
         self.speeds.insert(beat.member.boot, beat.speed);
         self.store_status.insert(beat.member.boot, beat.store_status);
         self.disks.hear(self.detector.now, beat.member.boot, beat.store_status.is_full);
+        self.named.extend(beat.is_named.then_some(beat.member.boot));
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
         self.epoch_status
             .extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));

@@ -1,6 +1,9 @@
 //! Keeping up the voters: one that is gone, or no longer writes its log, makes way for a spare. If
 //! those that are stopping would take the majority and too few nodes stay, the group shrinks for a time.
 //!
+//! Spares may be passing machines, so a vote goes back to a controller that the operator has named as
+//! soon as that has caught up.
+//!
 //! Either the last nodes or those that stopped before them may lead without the others, but not both.
 //! So a cluster that is stopped node by node keeps its votes, and outlives the loss of any minority.
 
@@ -57,6 +60,8 @@ pub struct Followers {
     owed: BTreeMap<NodeId, (Option<u64>, Ticks)>,
     /// When each last took too long, unless it has caught up since.
     failed: BTreeMap<NodeId, Ticks>,
+    /// Those that have just stored all that they owed.
+    level: BTreeSet<NodeId>,
 }
 
 impl Followers {
@@ -66,11 +71,13 @@ impl Followers {
 
     fn note(&mut self, now: Ticks, last: Option<u64>, stored: &BTreeMap<NodeId, Option<u64>>) {
         self.owed.retain(|id, _| stored.contains_key(id));
+        self.level.clear();
         for (&id, &stored) in stored {
             let (entry, since) = *self.owed.entry(id).or_insert((last, now));
             if stored >= entry {
                 self.owed.remove(&id);
                 self.failed.remove(&id);
+                self.level.insert(id);
             } else if TICK * (now - since) as u32 > LEARNER_PATIENCE {
                 self.owed.insert(id, (entry, now));
                 self.failed.insert(id, now);
@@ -123,6 +130,26 @@ impl SoftState {
         current: &BTreeSet<NodeId>,
         seats: usize,
     ) -> BTreeSet<NodeId> {
+        self.voters_if(ledger, current, seats, |id| self.followers.level.contains(id))
+    }
+
+    /// The named controllers that would have their votes back if they had caught up.
+    fn hopefuls(
+        &self,
+        ledger: &Ledger,
+        current: &BTreeSet<NodeId>,
+        seats: usize,
+    ) -> BTreeSet<NodeId> {
+        &self.voters_if(ledger, current, seats, |_| true) - current
+    }
+
+    fn voters_if(
+        &self,
+        ledger: &Ledger,
+        current: &BTreeSet<NodeId>,
+        seats: usize,
+        has_caught_up: impl Fn(&NodeId) -> bool,
+    ) -> BTreeSet<NodeId> {
         let (heirs, must_relieve) = (self.heirs(ledger), self.must_relieve(ledger, current));
         let may_shrink = must_relieve && !self.goes_node_by_node(ledger, current);
         // The largest group of which the heirs are a majority.
@@ -148,6 +175,12 @@ impl SoftState {
         able.sort_by_key(|id| self.term.is_none_or(|term| term.leader_id.node_id != *id));
         let zone = |id: &NodeId| ledger.members.get(id).and_then(|member| member.zone.as_ref());
         let (up, mut chosen) = (BTreeSet::from_iter(ledger.up().map(|it| it.id)), BTreeSet::new());
+        let is_named = |id: &NodeId| {
+            ledger.members.get(id).is_some_and(|member| self.named.contains(&member.boot))
+                && (current.contains(id) || has_caught_up(id))
+        };
+        // With two, one has the majority however the votes are spread.
+        let may_outlive_a_zone = BTreeSet::from_iter(able.iter().map(zone)).len() > 2;
         // An even number would outlast no more losses than one fewer, and be stopped by more.
         let count = count.min(able.len() + lost.len());
         for _ in 0..count - usize::from(count > current.len() && count.is_multiple_of(2)) {
@@ -158,8 +191,10 @@ impl SoftState {
                 (
                     should_go(id),
                     is_away,
-                    self.followers.failed.get(id),
+                    self.followers.failed.get(id).filter(|_| current.contains(id) || !is_named(id)),
                     is_full_spare(id),
+                    may_outlive_a_zone && neighbours > 0 && 2 * (neighbours + 1) >= count,
+                    !is_named(id),
                     neighbours,
                 )
             });
@@ -201,7 +236,7 @@ impl Controller {
             let stored = stored.map(|(&id, last)| (id, last.map(|last| last.index))).collect();
             let configs = group.get_joint_config();
             let current = configs.last().cloned().unwrap_or_default();
-            let (wanted, newcomers) = {
+            let (wanted, newcomers, mut hopefuls) = {
                 let ledger = self.ledger.borrow();
                 let mut soft_state = self.soft_state.lock().unwrap();
                 let now = soft_state.detector.now;
@@ -215,7 +250,8 @@ impl Controller {
                 soft_state.intent = Some(Intent { voters: wanted.len(), is_kept });
                 let address = |id: &NodeId| (*id, BasicNode::new(&ledger.members[id].address));
                 let newcomers: Vec<_> = wanted.difference(&current).map(address).collect();
-                (wanted, newcomers)
+                let hopefuls = soft_state.hopefuls(&ledger, &current, self.voters);
+                (wanted, newcomers, BTreeMap::from_iter(hopefuls.iter().map(address)))
             };
             if configs.len() > 1 {
                 // An earlier leader left a change half done.
@@ -244,9 +280,17 @@ impl Controller {
                     tracing::warn!(event = "replacing_controller");
                     _ = with_quorum(raft.change_membership(wanted, false)).await;
                 }
-            } else if group.non_write_voter_ids().next().is_some() {
-                let leftovers = ChangeMembers::RemoveNodes(group.non_write_voter_ids().collect());
-                _ = with_quorum(raft.change_membership(leftovers, false)).await;
+            } else {
+                let mut leftovers = BTreeSet::from_iter(group.non_write_voter_ids());
+                leftovers.retain(|id| hopefuls.remove(id).is_none());
+                if !leftovers.is_empty() {
+                    let leftovers = ChangeMembers::RemoveNodes(leftovers);
+                    _ = with_quorum(raft.change_membership(leftovers, false)).await;
+                }
+                // They are not waited for, since another voter may need a spare meanwhile.
+                for (id, node) in hopefuls {
+                    _ = with_quorum(raft.add_learner(id, node, false)).await;
+                }
             }
         }
     }

@@ -44,6 +44,7 @@ impl Node {
                         true => self.identity.former.clone(),
                         false => Former::default(),
                     },
+                    is_named: self.founders.contains(&self.me.address),
                     leaving: *self.leaving.borrow(),
                     is_sure: known.view.is_sure
                         || joined.is_some_and(|at| at.elapsed() > RESULT_AWAITED),

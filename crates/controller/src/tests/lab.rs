@@ -189,6 +189,7 @@ impl Lab {
                 transcripts: Vec::new(),
                 member: member.clone(),
                 former: Default::default(),
+                is_named: false,
                 leaving: false,
                 roster_stamp: 0,
                 store_status: StoreStatus { is_full: self.are_disks_full, ..Default::default() },
