@@ -157,6 +157,8 @@ impl Former {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct StoreStatus {
     /// That of the latest roster since which it has seen all its chunks in their places.
+    pub placed_stamp: Stamp,
+    /// The same, but only while it is drained and no longer needed.
     pub tidy_stamp: Stamp,
     pub backlog: Backlog,
     pub is_full: bool,

@@ -75,6 +75,9 @@ pub struct Ledger {
     pub members_stamp: Stamp,
     /// When members went down: by stamp, and by the time that retention counts.
     absences: BTreeMap<Stamp, Duration>,
+    /// The members that have been down since before this may know more than the ledger.
+    #[serde(default)]
+    pub doubted: Stamp,
     /// The jobs that have no result.
     pub jobs: BTreeMap<JobId, Job>,
     /// The latest results.
@@ -166,6 +169,8 @@ impl Ledger {
             Command::Expire(lived) => self.expire(lived),
             Command::Date(offset) => self.calendar.set(now, offset),
             Command::Mark => {}
+            Command::Doubt => self.doubted = now,
+            Command::Lapse(members) => self.lapse(&members),
             Command::BeginLife(life) => self.begin_life(life),
             Command::TakeIn(merged) => self.take_in(*merged)?,
             Command::RestoreRights(rights) => self.restore_undated_rights(rights),

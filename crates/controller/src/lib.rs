@@ -14,6 +14,7 @@ mod experience;
 mod failure_detector;
 mod filed_gradients;
 mod handover;
+mod lapses;
 mod leases;
 pub mod ledger;
 mod leftovers;
@@ -204,6 +205,7 @@ impl Controller {
             self.discard_leftovers(raft),
             self.keep_archive(raft),
             self.keep_transcripts(raft),
+            self.let_members_lapse(raft),
             self.audit(raft)
         )
         .0

@@ -5,6 +5,7 @@
 //! taken from users who have more than their due. A small job need wait for none of that.
 
 mod express;
+mod newcomers;
 mod round;
 
 pub use express::is_small;
@@ -37,6 +38,7 @@ pub enum MoveReason {
 #[derive(Default)]
 pub struct Queue {
     history: History,
+    pub arrivals: newcomers::Arrivals,
     /// Since when each has been a user's first job, and has not fitted.
     blocked: BTreeMap<JobId, Ticks>,
     /// Those of them for which others make way before they are overdue.
@@ -129,8 +131,11 @@ impl Queue {
         self.moves.retain(|_, move_reason| *move_reason == MoveReason::Grow && is_calm);
         if is_calm && now.is_multiple_of(GROWTH_INTERVAL) {
             lines.values().flatten().for_each(|heir| take(&mut round.offers, heir.seats()));
-            self.moves =
-                round.find_outgrown().map(|id| (id, MoveReason::Grow)).into_iter().collect();
+            self.arrivals.forget_the_past(now);
+            let is_flapping = |it: &&mut Offer| !self.arrivals.is_steady(now, &it.member.address);
+            round.offers.iter_mut().filter(is_flapping).for_each(|offer| offer.free.cores = 0);
+            let outgrown = round.find_outgrown(|epoch| now - self.seen[&epoch.id]);
+            self.moves = outgrown.map(|id| (id, MoveReason::Grow)).into_iter().collect();
         }
     }
 

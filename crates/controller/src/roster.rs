@@ -36,6 +36,17 @@ pub struct Rosters {
     changes: VecDeque<(Stamp, Vec<NodeId>)>,
 }
 
+impl RosterDelta {
+    /// Those of the roster before it that the same leader has since forgotten.
+    pub fn lapsed<'a>(&'a self, before: &'a Roster) -> impl Iterator<Item = &'a Member> {
+        before.members.iter().filter(|old| {
+            old.down_since.is_some()
+                && self.outdated.as_ref().is_some_and(|ids| ids.contains(&old.id))
+                && self.members.iter().all(|new| new.id != old.id && new.address != old.address)
+        })
+    }
+}
+
 impl Roster {
     pub fn amend(&mut self, RosterDelta { stamp, outdated, members, notices }: RosterDelta) {
         let has_same_members = outdated.as_ref().is_some_and(BTreeSet::is_empty);

@@ -86,6 +86,9 @@ impl SoftState {
         self.leaving.extend(beat.leaving.then_some(beat.member.boot));
         self.epoch_status
             .extend(beat.epochs.iter().filter_map(|(&id, way)| Some((id, way.clone()?))));
+        if !was_fit && self.is_fit(beat.member.boot) {
+            self.queue.arrivals.note(self.detector.now, &beat.member.address);
+        }
         !was_fit && !self.is_sick(beat.member.boot)
     }
 
@@ -101,6 +104,15 @@ impl SoftState {
     /// Whether the node has seen to its chunks' other copies since then.
     pub fn is_tidy(&self, boot: Boot, since: Stamp) -> bool {
         self.store_status.get(&boot).is_some_and(|store_status| store_status.tidy_stamp >= since)
+    }
+
+    /// The stamp of the roster since which all the nodes that are up have seen to their chunks' copies.
+    pub fn repaired_as_of(&self, ledger: &Ledger) -> Stamp {
+        let placed =
+            |member: &Member| self.store_status.get(&member.boot).map(|it| it.placed_stamp);
+        // A later stamp is of a ledger that has since gone back.
+        let each = ledger.up().map(|member| placed(member).filter(|&it| it <= ledger.stamp));
+        each.min().flatten().unwrap_or(0)
     }
 
     /// Has all nodes told of those that are to stop, so that they send them no copies.

@@ -187,6 +187,18 @@ impl Controller {
         logs.ends().any(is_safe).then_some(()).ok_or_else(untaken)
     }
 
+    /// Whether the nodes that are up have a transcript of all that has been noted, and would after the
+    /// loss of any one of them.
+    pub(super) async fn is_transcript_safe(&self) -> bool {
+        let noted = self.ledger.borrow().history.noted.0;
+        _ = self.transcribed(noted.stamp).await;
+        let up = Vec::from_iter(self.ledger.borrow().up().map(|member| member.address.clone()));
+        let logs = self.node.store().find_logs(up, SEARCH_PATIENCE).await;
+        logs.ends().any(|(group, end)| {
+            group.lease == noted.era && end >= noted.stamp && logs.has_two_of_each(group)
+        })
+    }
+
     /// In this term. After an earlier removal, the job may have been saved again, and that forgotten.
     pub(super) fn has_just_removed(&self, job: JobId) -> bool {
         let began = self.transcription.borrow().began;

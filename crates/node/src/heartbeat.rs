@@ -97,6 +97,7 @@ impl Node {
             // It has come back at its old address, so no succession ends this life.
             self.failure.send_replace(Some(Error::unavailable("its controller has restarted")));
         }
+        let mut lapsed = BTreeSet::new();
         self.known.send_modify(|known| {
             // A ledger that is new, or has gone back, may have lower stamps than the node has heard.
             if view.stamp < known.view.stamp && known.record.committed.is_some() && self.voters > 1
@@ -104,6 +105,7 @@ impl Node {
                 return;
             }
             if let Some(delta) = view.roster.take() {
+                lapsed.extend(delta.lapsed(&known.roster).map(|member| member.address.clone()));
                 known.roster.amend(delta);
                 known.up =
                     Some(known.roster.members.iter().filter(|m| m.down_since.is_none()).count());
@@ -136,6 +138,9 @@ impl Node {
             (known.view, known.heard) = (view, Some(Instant::now()));
             known.lease = ReadLease::new(asked);
         });
+        if !lapsed.is_empty() {
+            self.acquaintances.lock().unwrap().retain(|address| !lapsed.contains(address));
+        }
     }
 
     /// Waits until the leader has taken this node in.

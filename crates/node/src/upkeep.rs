@@ -54,6 +54,7 @@ impl Node {
                     let (backlog, mut status) =
                         (upkeep.backlog(), self.store_status.lock().unwrap());
                     (status.tidy_stamp, status.backlog) = (drained, backlog);
+                    status.placed_stamp = status.placed_stamp.max(upkeep.all_placed_as_of());
                 };
                 if !upkeep.repair(tell).await && !self.trim(&mut upkeep).await {
                     sleep_until(end).await;

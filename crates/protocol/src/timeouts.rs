@@ -179,6 +179,12 @@ pub const EXPRESS_STAY: Ticks = ticks(mins(2));
 pub const GATHERING: Ticks = ticks(ms(500));
 /// Between the leader's searches for running jobs that could have more cores, which take time.
 pub const GROWTH_INTERVAL: Ticks = ticks(secs(1));
+/// No job moves onto a machine until it has been up for this long for each earlier time that it came,
+pub const PROBATION: Ticks = ticks(secs(5));
+/// of those within this time.
+pub const RETURNS_REMEMBERED: Ticks = ticks(mins(5));
+/// About what a move costs a job, with the snapshots that it must make again.
+pub const MOVE_COST: Ticks = ticks(secs(5));
 /// What a user held this long ago counts half.
 pub const HALF_LIFE: Ticks = ticks(mins(10));
 /// How long the times that a job took correct the forecasts of later ones.
@@ -297,7 +303,7 @@ pub const UPLOADS_KEPT: Duration = hours(1);
 pub const PREDECESSORS_KEPT: Duration = mins(10);
 /// With their checkpoints, in case they are submitted again.
 pub const STOPPED_JOBS_KEPT: Duration = hours(7 * 24);
-/// After this, what only that machine holds counts as lost.
+/// For a member that cannot lapse sooner. After this, what only that machine holds counts as lost.
 pub const ABSENT_MEMBERS_KEPT: Duration = hours(24);
 /// A machine that comes back must still hear which of its results were removed.
 pub const BURIALS_KEPT: Duration = hours(2 * 24);

@@ -28,6 +28,13 @@ impl Logs {
         pieces.all(|(_, holders)| holders.iter().any(|holder| holder != node))
     }
 
+    /// Whether the log's first piece has been found, and each that has is on two nodes.
+    pub fn has_two_of_each(&self, log: Group) -> bool {
+        let mut pieces = self.holders.iter().filter(|(id, _)| id.group == log);
+        pieces.clone().any(|(id, _)| id.index == log.first_piece())
+            && pieces.all(|(_, holders)| holders.len() > 1)
+    }
+
     /// Each log, and the number of its last piece.
     pub fn ends(&self) -> impl Iterator<Item = (Group, u64)> {
         BTreeMap::from_iter(self.holders.keys().map(|id| (id.group, id.index))).into_iter()

@@ -82,7 +82,7 @@ impl Upkeep {
 
     /// If this node is draining and others have all its chunks, the version as of which they do.
     pub fn drained_as_of(&self) -> Option<u64> {
-        let placed = self.placed_as_of().min(self.tended);
+        let placed = self.all_placed_as_of();
         // The nodes that it has handed its chunks to may have been drained or lost since.
         let is_needed = self.backlog().lone_chunks > 0;
         let since = self.draining_since.filter(|_| self.shelf.is_closed());
@@ -92,6 +92,11 @@ impl Upkeep {
     /// The version of the nodes since which every chunk here has been seen in all its places.
     pub fn placed_as_of(&self) -> u64 {
         self.repair.placed_as_of()
+    }
+
+    /// The same, with the groups that have come since their fates were last taken in.
+    pub fn all_placed_as_of(&self) -> u64 {
+        self.placed_as_of().min(self.tended)
     }
 
     pub fn backlog(&self) -> Backlog {

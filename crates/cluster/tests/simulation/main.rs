@@ -18,6 +18,7 @@ mod faults;
 mod keeping;
 mod operators;
 mod outliving;
+mod passing;
 mod reckless;
 mod room;
 mod safety;
@@ -91,6 +92,7 @@ fn one_seed() {
             .chain(outliving::UNDECIDABLE)
             .chain([outliving::UNSALVAGED])
             .chain([(RECKLESS, reckless::simulate as fn()), (LATE, reckless::with_late_witnesses)])
+            .chain(passing::SCENES)
             .chain(room::SCENES)
             .chain(safety::SCENES)
             .chain(safety::FORGONE)
@@ -240,6 +242,13 @@ fn no_fault_of_a_machine_holds_a_job_or_fails_it() {
 fn machines_that_are_taken_away_lose_nothing_and_hold_up_no_job() {
     for (scene, _) in stopping::SCENES {
         assert_all_pass(scene, seeds("0..8"));
+    }
+}
+
+#[test]
+fn machines_that_come_and_go_take_no_vote_and_leave_no_trace() {
+    for (scene, _) in passing::SCENES {
+        assert_all_pass(scene, seeds("0..4"));
     }
 }
 

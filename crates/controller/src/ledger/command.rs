@@ -1,13 +1,13 @@
 //! The entries of the Raft log.
 
-use super::{Boot, Checkpoint, Member, Page, Seat, Setback, Stamp};
+use super::{Boot, Checkpoint, Member, NodeId, Page, Seat, Setback, Stamp};
 use ebbtide_protocol::tokens::Issuer;
 use ebbtide_protocol::{
     Asker, Change, Error, Iterate, JobId, Spec, Spent, Upload, abridge, limits,
 };
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,6 +121,10 @@ pub enum Command {
         /// The page of the archive that lacks the job, or is lost.
         searched: Option<Blob>,
     },
+    /// The members that are down may know more than the ledger.
+    Doubt,
+    /// Forgets these members, unless they have come back since they went down at these stamps.
+    Lapse(BTreeMap<NodeId, Stamp>),
 }
 
 /// The rules under which a command was logged, and under which it is applied for good.

@@ -88,6 +88,13 @@ impl Ledger {
         }
     }
 
+    pub(super) fn lapse(&mut self, members: &BTreeMap<NodeId, Stamp>) {
+        let has_stayed_away =
+            |it: &Member| it.down_since.is_some_and(|at| members.get(&it.id) == Some(&at));
+        self.members.retain(|_, member| !has_stayed_away(member));
+        self.members_stamp = self.stamp;
+    }
+
     /// What only a forgotten member holds counts as lost, so no wrong clock may hurry this.
     pub(super) fn forget_absent_members(&mut self) {
         let (lived, members) = (self.results.lived, self.members.len());

@@ -450,7 +450,7 @@ impl Ledger {
             return Err(Error::unavailable("the ledger changed while another was taken in"));
         }
         let now = self.stamp.max(new.stamp + 1);
-        (self.stamp, self.members_stamp) = (now, now);
+        (self.stamp, self.members_stamp, self.doubted) = (now, now, now);
         // This may be a new ledger's first command, and so its first stamp.
         new.leaps.add(new.stamp, now);
         self.jobs.retain(|id, _| new.jobs.contains_key(id));

@@ -4,6 +4,7 @@ use super::{Lines, MOST_ATTEMPTS};
 use crate::ledger::{Epoch, Job, Ledger, Seat, Stamp};
 use crate::placement::{self, Offer, Placing, place, take};
 use crate::shares::{Share, Shares, cores_of_each};
+use ebbtide_protocol::timeouts::{MOVE_COST, Ticks};
 use std::cmp::Reverse;
 
 /// One decision's view of the cluster.
@@ -166,7 +167,9 @@ impl Round<'_> {
         )
     }
 
-    pub fn find_outgrown(&self) -> Option<Stamp> {
+    /// A job that could have a quarter more cores. For a machine that it has lost, less will do once
+    /// going without has cost as much as a move.
+    pub fn find_outgrown(&self, age: impl Fn(&Epoch) -> Ticks) -> Option<Stamp> {
         let small = self.running().filter(|(job, epoch)| epoch.cores() < job.spec.ranks as usize);
         let standing =
             |job: &Job| job.claimants().map(|u| self.shares[u].standing()).fold(f64::MAX, f64::min);
@@ -178,7 +181,10 @@ impl Round<'_> {
             let free = offers.iter().map(|offer| offer.free.cores).sum();
             let anew = place(job, &offers, self.is_crowded.then_some(free))?;
             let cores: usize = anew.seats.iter().map(|seat| seat.share.cores).sum();
-            (4 * cores >= 5 * epoch.cores()).then_some(epoch.id)
+            let had = job.attempts.iter().map(|attempt| attempt.machines).max().unwrap_or(0);
+            let forgone = age(epoch) * cores.saturating_sub(epoch.cores()) as u64 / cores as u64;
+            let regains = had.min(anew.seats.len()) > epoch.seats.len() && forgone >= MOVE_COST;
+            (regains || 4 * cores >= 5 * epoch.cores()).then_some(epoch.id)
         })
     }
 

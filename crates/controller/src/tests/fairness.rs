@@ -552,3 +552,18 @@ fn a_lack_of_memory_is_not_final_for_a_job_that_was_placed_without_a_machine() {
         assert!(!may_wait(&mut lab));
     }
 }
+
+#[test]
+fn a_job_regains_one_of_many_machines_once_that_is_worth_a_move() {
+    let mut lab = Lab::new(10, 4);
+    let id = lab.submit("ada", job(40, 4), 1e9);
+    let machines = |lab: &Lab| lab.ledger.jobs[&id].epoch().unwrap().seats.len();
+    lab.pass(10);
+    lab.apply(Command::Down(10)).unwrap();
+    lab.pass(2);
+    lab.add_machine(11, 4);
+    lab.pass(40);
+    assert_eq!(machines(&lab), 9);
+    lab.pass(20);
+    assert_eq!(machines(&lab), 10);
+}

@@ -15,10 +15,8 @@ use tokio::time::Instant;
 /// How often in a window the lead looks whether another job waits for its machines.
 const GLANCES: u32 = 25;
 /// How many windows on end must give the same verdict. Each machine or link that the job has shunned
-/// doubles it, and each recovery adds one for a move to more machines, which may be flapping.
+/// doubles it for the next.
 const LASTING: u32 = 2;
-/// Or a job that has been through many faults would stay on few machines long after they have ended.
-const RECOVERIES_COUNTED: u32 = 12;
 /// A job that is nearer to its end than this stays where it is.
 const ENDING: Duration = Duration::from_secs(30);
 
@@ -160,7 +158,7 @@ impl Lead {
                     let cause = Cause::Blame { by: seat.boot, on: seat.boot };
                     return Move::Shun(EpochError::setback(cause, reason));
                 }
-                _ if wishes >= LASTING + self.allocation.recoveries.min(RECOVERIES_COUNTED) => {
+                _ if wishes >= LASTING => {
                     return Move::Asked(Cause::Moved, "moving to more machines");
                 }
                 Verdict::Asked(MoveReason::Drain) => {
