@@ -256,7 +256,8 @@ def test_a_power_cut_and_a_damaged_checkpoint(start_cluster, inputs, unbroken):
 def test_a_job_goes_on_without_the_holders_of_its_checkpoint(start_cluster, inputs, unbroken):
     cluster = start_cluster(5)
     job = cluster.submit(inputs)
-    job.checkpointed("forward")
+    older = job.checkpointed("forward")["checkpoint"]
+    job.until(lambda status: place(status["checkpoint"]) > place(older), "another checkpoint")
     frozen, newest = cluster.freeze_checkpoints()
     before = job.status()
     chunk = cluster.copies(f"{newest[-1]}/[0-9a-f]*")[0]
@@ -267,9 +268,9 @@ def test_a_job_goes_on_without_the_holders_of_its_checkpoint(start_cluster, inpu
     for node in holders:
         node.kill()
     send(frozen, SIGKILL)
-    waiting = job.until(lambda status: "nodes that are down" in str(status["note"]), "the wait")
+    # The one before it has other holders.
+    job.resumed(before | {"checkpoint": older})
     cluster.up()
-    job.resumed(before | {"recoveries": waiting["recoveries"]})
     assert job.checksum() == unbroken
 
 

@@ -10,8 +10,6 @@ import rules
 from faults import flip_a_bit, place, send
 from lab import LONG, within
 
-LEAST_HOLDERS_WAIT_S = 120
-
 
 def at_work(lab, status=None):
     """A job on two machines with a new checkpoint and far to go: that of `status`, if it can be."""
@@ -220,7 +218,7 @@ def freeze(lab, before):
 
 
 def damage(lab):
-    """A checkpoint's holders are waited for. A damaged checkpoint or result is never used."""
+    """No job waits for a checkpoint's holders. A damaged checkpoint or result is never used."""
     lab.found(5, controllers=5)
     read_only(lab)
     frozen, before = freeze(lab, at_work(lab))
@@ -228,7 +226,9 @@ def damage(lab):
     assert len(holders) == 2
     lab.kill(*holders)
     send(frozen, signal.SIGKILL)
-    waits(lab, before, LEAST_HOLDERS_WAIT_S - 10, lambda: lab.start(*holders))
+    after = lab.resumed(before)
+    lab.judge(rules.a_checkpoint_is_kept_until_it_is_passed, before=before, after=after)
+    lab.start(*holders)
     lab.settle()
 
     frozen, before = freeze(lab, at_work(lab, before))

@@ -83,10 +83,16 @@ def the_3rd_memory_kill_fails_a_job(statuses):
 
 
 def a_job_waits_and_keeps_its_checkpoint(before, watch, after):
-    """For memory, or for the holders of the checkpoint."""
+    """For memory."""
     since = [status for status in watch if not is_unbroken(before, status)]
     has_waited = all(status["stage"] in ("Queued", "Starting") for status in [*since, watch[-1]])
     return has_waited and not any(map(has_failed, watch)) and goes_on(before, after)
+
+
+def a_checkpoint_is_kept_until_it_is_passed(before, after):
+    """The job runs again, while the holders of its checkpoint are away."""
+    has_passed = place(after["checkpoint"]) >= place(before["checkpoint"])
+    return not has_failed(after) and (has_passed or "checkpoint is kept" in (after["note"] or ""))
 
 
 def full_disks_are_waited_out(before, watch, after):

@@ -93,6 +93,14 @@ RECORDS = {
         {"watch": watch((80, QUEUED | {"checkpoint": None}))},
         {"after": RESTARTED},
     ),
+    rules.a_checkpoint_is_kept_until_it_is_passed: (
+        {
+            "before": RUNNING,
+            "after": RESTARTED | {"checkpoint": None, "note": "checkpoint is kept"},
+        },
+        {"after": RESTARTED | {"checkpoint": None}},
+        {"after": FAILED},
+    ),
     rules.one_full_disk_stops_no_job: (
         {"before": RUNNING, "after": RESUMED | {"checkpoint": at(70)}},
         {"after": RESUMED},

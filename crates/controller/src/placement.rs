@@ -2,7 +2,7 @@
 
 use super::experience::RunTimes;
 use super::ledger::{Boot, Cause, Job, Member, Seat, Setback};
-use ebbtide_protocol::{Capacity, Memory, PROCESS_BYTES, Spec};
+use ebbtide_protocol::{Capacity, Memory, Spec};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -80,7 +80,8 @@ impl Node {
         self.commit(Command::Mend(part.job)).await?;
         let start = start as usize;
         let read = |at: Range<usize>| Ok(bytes.slice(at.start - start..at.end - start));
-        self.store.put_chunks(blob_of(part), part.chunks(), read, self.result_copies()).await
+        let due = &mut part.chunks().collect();
+        self.store.put_chunks(blob_of(part), due, read, self.result_copies()).await
     }
 
     /// Once this returns, the results are as safe as any that are saved.

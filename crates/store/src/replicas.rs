@@ -138,7 +138,7 @@ impl Store {
     }
 
     /// The same for the chunks that are `due`, which it takes out as they are stored.
-    pub(crate) async fn put_chunks<E: From<Error>>(
+    pub async fn put_chunks<E: From<Error>>(
         &self,
         blob: Blob,
         due: &mut BTreeSet<u64>,
