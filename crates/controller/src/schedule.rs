@@ -299,11 +299,7 @@ impl SoftState {
                 - *self.queued.entry((id, job.changed)).or_insert(self.detector.now);
             let cause = job.setbacks.last().map(|setback| setback.cause);
             if job.is_search() && matches!(cause, Some(Cause::HoldersAway { .. })) {
-                // Its state may hold the work of an earlier submission.
-                let tried_s: f64 =
-                    job.attempts.iter().filter_map(|it| Some(it.ended? - it.began)).sum();
-                let run = (job.changed - job.submitted).max((tried_s * 1e6) as u64)
-                    / TICK.as_micros() as u64;
+                let run = (job.changed - job.submitted) / TICK.as_micros() as u64;
                 let patience = run.clamp(STATE_AWAITED.0, STATE_AWAITED.1);
                 self.deadlines.entry(id).or_insert(self.detector.now + patience);
             }

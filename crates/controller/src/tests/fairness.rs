@@ -457,16 +457,10 @@ fn no_fault_costs_a_job_its_turn() {
 }
 
 #[test]
-fn a_search_that_is_submitted_again_awaits_its_state_for_as_long_as_it_has_run() {
+fn a_search_awaits_its_state_for_as_long_as_it_has_run() {
     let mut lab = Lab::new(3, 4);
     let id = lab.submit("ada", calibration("ada"), 1e6);
     lab.pass(1000);
-    let (epoch, spec) =
-        (lab.ledger.jobs[&id].epoch().unwrap().id, lab.ledger.jobs[&id].spec.clone());
-    lab.apply(Command::Report(id, epoch, super::checkpoint(epoch, 2))).unwrap();
-    lab.apply(Command::Cancel("ada".into(), id, None)).unwrap();
-    assert_eq!(lab.offer("ada", &spec, None).unwrap(), id);
-    lab.pass(1);
     lab.interrupt(id, Cause::HoldersAway { as_of: Some(lab.ledger.members_stamp) });
     while lab.ledger.jobs[&id].epoch().is_none() {
         lab.pass(1);
