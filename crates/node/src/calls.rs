@@ -27,6 +27,8 @@ pub enum Request {
     Ping,
     /// The same, from a neighbour that watches it.
     Watch,
+    /// The same, with bytes whose passage is timed.
+    Load(Bytes),
     /// Is answered once the node has had an answer to a `Ping` at this address.
     CallBack(String),
     /// Gives whether each of these answers a `Ping`, and its workers in this epoch take calls.
@@ -83,6 +85,7 @@ impl Request {
             _ if self.is_large_write() => Lane::Bulk,
             Self::Raft(..) => Lane::Raft,
             Self::Logged
+            | Self::Load(_)
             | Self::Build(..)
             | Self::Compile(_)
             | Self::Shelf(_)

@@ -6,6 +6,7 @@ mod absences;
 mod balance;
 mod checkpoints;
 mod inputs;
+mod links;
 mod memory;
 mod merging;
 mod pacing;

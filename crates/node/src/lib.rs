@@ -330,7 +330,7 @@ impl Node {
             Request::HasHad(address) => {
                 Ok(wire::encode(&self.ask_leader::<bool>(LeaderRequest::HasHad(address)).await?))
             }
-            Request::Ping | Request::Watch => Ok(wire::encode(&())),
+            Request::Ping | Request::Watch | Request::Load(_) => Ok(wire::encode(&())),
             Request::CallBack(address) => {
                 self.calls.send_within(&address, Request::Ping, REACH_PATIENCE).await
             }

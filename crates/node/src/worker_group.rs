@@ -65,6 +65,8 @@ pub enum Task {
     AwaitCapture,
     /// Tells the node how fast its cores have been, if it had ranks. A usual one has 1.
     Rate(Option<f64>),
+    /// Gives the seconds that a byte takes to each of these nodes.
+    TimeLinks(Vec<String>),
     /// Gives the index of each worker's share.
     Collect,
     /// Gives their answers to the merger's batch of this number.
@@ -94,6 +96,7 @@ pub struct SeatStatus {
     pub busy_s: f64,
     /// The planner's nanoseconds for all that they have run, unless they are blocks.
     pub work: u64,
+    pub sent_bytes: u64,
     /// The longest that any of its workers has been kept from running.
     pub frozen_s: f64,
     /// Whether every worker would have a checkpoint.
@@ -221,6 +224,9 @@ impl WorkerGroup {
                 speed.inspect(|&speed| node.rating.set(speed));
                 wire::encode(&Ok::<_, EpochError>(()))
             }
+            Task::TimeLinks(nodes) => {
+                wire::encode(&Ok::<_, EpochError>(node.time_links(&nodes).await))
+            }
             Task::Fetch(inputs) => wire::encode(&self.fetch(node, inputs).await),
             Task::Spawn(count) => wire::encode(&self.spawn(node, count).await),
             Task::Configure(configs) => {
@@ -281,6 +287,7 @@ impl WorkerGroup {
             phase: behind.map_or(0, |pulse| pulse.phase),
             busy_s: progress.map(|progress| progress.busy_s).sum(),
             work: state.pulses.iter().map(|pulse| pulse.work).sum(),
+            sent_bytes: state.pulses.iter().map(|pulse| pulse.sent_bytes).sum(),
             frozen_s: state.pulses.iter().map(|pulse| pulse.frozen_s).fold(0.0, f64::max),
             due: state.is_spawned && state.pulses.iter().all(|pulse| pulse.due),
             done: state.is_done(),

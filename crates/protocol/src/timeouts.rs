@@ -222,6 +222,8 @@ pub const STANDBY_AFTER: Duration = secs(2);
 pub const CHECKPOINT_SETTLING: Duration = secs(1);
 /// The machines' paces are compared over this long, which evens out a moment's load.
 pub const STRAGGLER_WINDOW: Duration = secs(5);
+/// A link that takes longer over a trial counts as taking this long.
+pub const LINK_TRIAL: Duration = secs(1);
 /// Between the lead's notes of how long each machine has worked, and how far it has come.
 pub const SPEED_INTERVAL: Duration = ms(500);
 /// For how long speeds must call for a new deal before a job moves. It is short while a move is

@@ -120,6 +120,8 @@ pub struct Pulse {
     pub disk_bytes: u64,
     /// The planner's nanoseconds for all that its plain ranks have run.
     pub work: u64,
+    /// To other workers.
+    pub sent_bytes: u64,
 }
 
 /// A piece of a rank's part of a stored checkpoint. Those after its last are empty.

@@ -155,6 +155,7 @@ pub(super) fn run(
                 frozen_s: 0.0,
                 phase: phase(),
                 work: work(),
+                sent_bytes: network.sent_bytes(),
                 disk_bytes: disk.appended_bytes(),
             };
             ControlFlow::Continue(())

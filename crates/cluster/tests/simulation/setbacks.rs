@@ -6,7 +6,7 @@ use crate::keeping::operate;
 use crate::scenes::{Scene, runs_on};
 use crate::storage::until;
 use crate::users::{CRAMPED_BYTES, IS_CRAMPED, Plan, STEPS, User, Work, work, work_of};
-use crate::worker::Ailment;
+use crate::worker::{Ailment, SENT_BYTES_A_SECOND};
 use crate::world::{address, machine_at, now};
 use ebbtide_model::*;
 use ebbtide_node::Node;
@@ -20,7 +20,8 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const SHEDDING: &str = "shedding";
 
-pub const SCENES: [(&str, fn()); 22] = [
+pub const SCENES: [(&str, fn()); 23] = [
+    ("slow link", a_job_leaves_a_machine_whose_link_holds_it_up),
     ("slow links", an_upload_ends_over_slow_links_and_is_sent_few_times),
     ("dead disk", || a_sick_machine_is_left(Ailment::DeadDisk)),
     ("hung disk", || a_sick_machine_is_left(Ailment::HungDisk)),
@@ -402,4 +403,20 @@ fn an_upload_ends_over_slow_links_and_is_sent_few_times() {
     storm.complete("an upload", sent).unwrap().unwrap();
     let sent = user.network.shared().large_bytes_sent;
     assert!(sent < 4 * BYTES, "{sent} bytes were sent");
+}
+
+fn a_job_leaves_a_machine_whose_link_holds_it_up() {
+    let (mut storm, user) = Storm::new(5, 3, None);
+    user.network.shared().workers.speeds = vec![1.0; 5];
+    storm.pass(Duration::from_secs(10));
+    let mut work = work(Plan::Wait, 4 * STEPS);
+    work.spec.layout.ranks_per_process = None;
+    let job = submit(&mut storm, &user, work);
+    let before = until(&mut storm, &user, job.0, |status| status.checkpoint.is_some());
+    let (slow, start) = (&before.nodes[chance::below(3)], now());
+    user.network.shared().workers.narrow = Some((machine_at(slow), SENT_BYTES_A_SECOND / 10));
+    let moved = until(&mut storm, &user, job.0, |it| it.recoveries > 0 && runs_on(it, 3));
+    assert!(!moved.nodes.contains(slow) && moved.resumed_from.is_some());
+    assert!(now() - start < Duration::from_secs(40), "it took {:?}", now() - start);
+    assert_is_saved(&mut storm, &user, job);
 }

@@ -30,6 +30,8 @@ const MOVES_A_RANK_A_TURN: usize = 2;
 /// What a whole job takes a rank at a speed of 1, and what each step that it repeats adds.
 const RANK_S: f64 = 150.0;
 pub const REPEAT_S: f64 = 0.1;
+/// What a worker is taken to send for each second that its threads work.
+pub const SENT_BYTES_A_SECOND: usize = 10_000_000;
 const TURNS_BETWEEN_CHECKPOINTS: u32 = 15;
 const TURNS_UNTIL_STALLED: u32 = 80;
 
@@ -50,6 +52,8 @@ pub struct Workers {
     pub ailments: BTreeMap<usize, Ailment>,
     /// By machine. With none, work takes no time, and ranks wait only for their turns.
     pub speeds: Vec<f64>,
+    /// A machine whose link takes only so many bytes a second.
+    pub narrow: Option<(usize, usize)>,
     /// Whether the ranks are busy, and come to no boundary.
     pub are_within_a_step: bool,
     /// Between machines whose nodes still reach each other.
@@ -407,7 +411,11 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             let done_s = if before.fraction > 0.0 { seconds(now) - seconds(before) } else { 0.0 };
             let size = if is_block { running.cells() as f64 / RANK_CELLS } else { count as f64 };
             let worked_s = speed.map_or(0.0, |speed| done_s.max(0.0) * size / speed);
-            owed_s += worked_s;
+            let sent = worked_s / threads as f64 * SENT_BYTES_A_SECOND as f64;
+            let narrow = network.shared().workers.narrow.filter(|(slow, _)| *slow == machine);
+            let sending_s = narrow.map_or(0.0, |(_, rate)| sent / rate as f64);
+            owed_s += worked_s.max(sending_s * threads as f64);
+            pulse.sent_bytes += sent as u64;
             (pulse.phase, pulse.work) = (phase(), work());
             pulse.progress = Progress { busy_s: before.busy_s + worked_s, ..now };
         }

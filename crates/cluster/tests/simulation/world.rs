@@ -131,7 +131,10 @@ impl Network {
     }
 
     async fn squeeze(&self, link: (usize, usize), mut bytes: usize) {
-        let Some(rate) = self.shared().bandwidth.filter(|_| bytes > 64 << 10) else { return };
+        let narrow =
+            self.shared().workers.narrow.filter(|&(slow, _)| link.0 == slow || link.1 == slow);
+        let rate = narrow.map(|(_, rate)| rate).or(self.shared().bandwidth);
+        let Some(rate) = rate.filter(|_| bytes > 64 << 10) else { return };
         let share = self.shared().sending.entry(link.0).or_default().clone();
         while bytes > 0 {
             sleep(TRICKLE_TOLD).await;

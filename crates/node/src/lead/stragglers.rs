@@ -17,6 +17,8 @@ const GLANCES: u32 = 25;
 /// How many windows on end must give the same verdict. Each machine or link that the job has shunned
 /// doubles it for the next.
 const LASTING: u32 = 2;
+/// Cores or a link that are in use for this part of the time can hold a job up.
+pub const SATURATED: f64 = 0.6;
 /// A job that is nearer to its end than this stays where it is.
 const ENDING: Duration = Duration::from_secs(30);
 
@@ -132,7 +134,14 @@ impl Lead {
                 slowest(all.iter().filter_map(|it| it.progress))
                     .map_or(0.0, |progress| progress.fraction)
             };
-            is_ending = is_near_its_end(done(&before), done(&after), began.elapsed());
+            let lasted = began.elapsed();
+            is_ending = is_near_its_end(done(&before), done(&after), lasted);
+            let straggler = match straggler {
+                None if !is_ending => {
+                    self.slow_link(&ready.planned, [&before, &after], lasted).await
+                }
+                found => found,
+            };
             let latest = match straggler {
                 _ if is_ending => Verdict::Stay,
                 Some((seat, _)) => Verdict::Shun(seat),
@@ -246,7 +255,7 @@ fn straggler(efforts: &[Effort]) -> Option<(usize, f64)> {
         false => repeats as f64 / other.repeats.max(1) as f64,
     };
     let usual = usual * gain.max(1.0);
-    let saturated = busy_s > 0.6 * threads as f64 * STRAGGLER_WINDOW.as_secs_f64();
+    let saturated = busy_s > SATURATED * threads as f64 * STRAGGLER_WINDOW.as_secs_f64();
     let has_more_to_do = busy_s * other.ran < SLOWNESS * other.busy_s * ran;
     (saturated && !has_more_to_do && usual > 0.0 && worst > SLOWNESS * usual)
         .then(|| (seat, worst / usual))
