@@ -15,14 +15,19 @@ set -u
 dir=$1
 shift
 
+give_up() {
+    echo "The allocation is ending. Submit the script again to go on." >&2
+    exit 1
+}
 runs() { kill -0 "$1" 2> /dev/null; }
 up() { ebbtide machines --cluster "$dir" --json 2> /dev/null | grep -o '"up":true' | wc -l; }
 
 # The job goes on without a machine that fails, so neither the allocation nor the step may end then.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 ebbtide node --dir "$dir" &
+# A node is one task that uses all of its machine's cores.
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none ebbtide node --dir "$dir" &
 nodes=$!
 # Slurm kills the nodes when this script ends, so it must outlast their last checkpoint.
-trap 'wait $nodes; exit 1' TERM
+trap 'wait $nodes; give_up' TERM
 
 # A machine that has not come within a minute is done without, until it does.
 until [ "$(up)" -ge $((SECONDS < 60 ? SLURM_JOB_NUM_NODES : 1)) ]; do
@@ -36,8 +41,7 @@ client=$!
 while runs $client; do
     if ! runs $nodes; then
         kill $client
-        echo "The allocation is ending. Submit the script again to go on." >&2
-        exit 1
+        give_up
     fi
     sleep 1
 done

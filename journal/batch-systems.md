@@ -36,3 +36,20 @@ A node offers the cores and memory that Slurm, systemd or a container allows it:
 of its own control group and those above it, in version 1 or 2. It reads them when it starts.
 `memory.high` counts as a limit. So do `ulimit -v` and `-d`, less 256 MiB. NumPy maps about 40 MB
 for each core, so set `OPENBLAS_NUM_THREADS=1` if Python itself lacks room under those.
+
+## Against real Slurm
+
+A reading of `srun` said that it answers SIGTERM by killing its tasks, so that preemption would get no last checkpoint. Debian's Slurm 22.05.8 ran on one machine, with
+`proctrack/linuxproc`, first with a stand-in task that takes 2 to 4 s to end, and then with the example and a job whose checkpoints were an hour apart.
+
+| What ends the allocation | The stand-in had its time | The job took its last checkpoint |
+|---|---|---|
+| Preemption | 5 of 5 | Yes |
+| Preemption with a grace time | 1 of 1 | Yes |
+| `scancel` | 4 of 4 | Yes, though the manual had said otherwise |
+| `scancel --signal TERM` | 1 of 1 | Not tried |
+| `scancel --full --signal TERM` | 0 of 1 | No |
+
+So the reading was half right. `srun` says "forcing job termination" in all but the second and the fourth case, but its SIGKILL arrived only while the job was not yet being ended.
+Starting it with SIGTERM ignored or blocked changed nothing. Killing `srun` once the nodes are up might, but the script would then have to poll Slurm's controller, and that
+was not tried. The mock now does as the real one did. No later version of Slurm, and no allocation of several machines, has been tried.

@@ -95,8 +95,10 @@ def test_the_machines_of_an_allocation_that_was_killed_are_not_counted_in_the_ne
     assert sum(machine["up"] for machine in eventually(listed, "an answer")) <= 1
 
 
-# Without --no-kill, it ends all its tasks when one is lost.
+# Without --no-kill, it ends all its tasks when one is lost. So it does on SIGTERM, unless Slurm is
+# already ending the job.
 SRUN = """#!/bin/bash
+trap '[ -e "$TASKS.ending" ] || kill -KILL $(cat "$TASKS")' TERM
 strict=1
 while [[ $1 == -* ]]; do
     [ "$1" = --no-kill ] && strict=
@@ -107,13 +109,15 @@ for _ in $(seq "$SLURM_JOB_NUM_NODES"); do
     echo $! >> "$TASKS"
 done
 [ "$strict" ] && ! wait -n && kill -KILL $(cat "$TASKS")
-wait
+until wait; do :; done
 """
 SCANCEL = '#!/bin/bash\nkill -TERM $(cat "$TASKS") 2> /dev/null\n'
 
 
-def test_the_script_outlives_a_machine_and_an_allocation(desk, tmp_path):
+@pytest.mark.parametrize("is_preempted", [False, True], ids=["time limit", "preemption"])
+def test_the_script_outlives_a_machine_and_an_allocation(desk, tmp_path, is_preempted):
     assert "\n#SBATCH --no-kill\n" in SCRIPT.read_text()
+    assert " --cpu-bind=none " in SCRIPT.read_text()
     inputs, folder, tasks = desk.save(lasting()), tmp_path / "shared", tmp_path / "tasks"
     expected = desk.gradient(inputs, ranks=SLOWLY["ranks"]).checksum
     for name, text in {"srun": SRUN, "scancel": SCANCEL}.items():
@@ -146,7 +150,11 @@ def test_the_script_outlives_a_machine_and_an_allocation(desk, tmp_path):
         await_stage("forward")
         send([*running("worker", descendants(nodes[2:])), nodes[2]], signal.SIGKILL)
         await_stage("reverse")
-        send(nodes[:2], signal.SIGTERM)
+        signalled = nodes[:2]
+        if is_preempted:
+            tasks.with_suffix(".ending").touch()
+            signalled = [started[0], *descendants(started[:1])]
+        send(signalled, signal.SIGTERM)
         ended = finish(script)
         assert ended.returncode == 1
         assert "Submit the script again" in ended.stderr

@@ -1,6 +1,6 @@
 # A large result is not saved over a steady slow link
 
-This is open, and is in 0.3.0 too.
+It was in 0.3.0 and 0.4.0.
 
 **Found by** an independent check of the promises, with real nodes on narrowed links, on a busy machine.
 
@@ -20,7 +20,7 @@ node for each second without an answer, and leaves those stand-ins and the third
 bound. They share the link until a needed copy takes longer than `SHELF_PATIENCE`. The save then fails, and `Store::save`
 starts again at the first chunk.
 
-**Fix.** There is none. These changes were tried on the test's model of a link, with five nodes, and then undone. The times
+**Fix.** A write is [judged by its progress](../slow-links.md). Before that, these changes were tried on the test's model of a link, with five nodes, and then undone. The times
 are those of one call of `save`, on the model's clock.
 
 | Change | 200 MiB at 100 Mbit/s | 60 MiB at 20 Mbit/s | 20 MiB at 10 Mbit/s | 20 MiB at 5 Mbit/s |
@@ -31,11 +31,9 @@ are those of one call of `save`, on the model's clock.
 | No stand-in is asked while all nodes answer a hail | 41 s | 58 s | 54 s | Fails |
 
 The last helps, but it cures only some speeds, and a node that answers hails with a hung disk would hold a write up for the
-whole of its patience. Every write goes this way, and none of the changes was run on real nodes. A cure probably needs
-fewer chunks at once on a slow link, a patience that counts from the last byte sent, and a save that keeps its progress.
-The model has no TCP, and was not run with 600 MiB.
+whole of its patience. The model has no TCP, and was not run with 600 MiB.
 
-**Cost.** With no fix, none has been paid.
+**Cost.** Four empty frames a second, for each request that is slow to arrive.
 
 **Wrong guesses.** A bound on the copies that are left in flight seemed enough. But at 10 Mbit/s the first eight chunks,
 with their stand-ins, already take longer than the patience.
