@@ -533,19 +533,20 @@ fn a_checkpoint_that_is_out_of_reach_is_kept() {
     (1..4).for_each(|machine| storm.world.cut_power(machine));
     gather_on(&user, 3, |path| path.matches('-').count() == 3 && !path.starts_with("log."));
     user.disks[3].state().contents.files.retain(|path, _| path.matches('-').count() != 2);
-    let kept = before.checkpoint.unwrap().fraction;
+    let kept = before.checkpoint.unwrap().forward_steps;
     for _ in 0..60 {
         storm.pass(seconds(5));
         // It goes on without the checkpoint if it looks before the holder is up again.
         let now = status(&mut storm, &user, job).unwrap();
         let is_aside = now.note.as_ref().is_some_and(|note| note.contains("checkpoint is kept"));
-        assert!(is_aside || now.checkpoint.is_some_and(|at| at.fraction >= kept), "{now:?}");
+        assert!(is_aside || now.checkpoint.is_some_and(|at| at.forward_steps >= kept), "{now:?}");
         let has_given_up = now.note.as_ref().is_some_and(|note| note.contains("is lost"));
         assert!(!has_given_up, "{now:?}");
     }
     storm.relent();
     let after = until(&mut storm, &user, job, |status| status.stage == Stage::Running);
-    assert!(after.checkpoint.unwrap().fraction >= kept && after.progress.fraction >= kept);
+    // It has taken the checkpoint up, unless it had passed it by itself.
+    assert!(after.resumed_from.or(after.checkpoint).unwrap().forward_steps >= kept);
 }
 
 fn a_leader_whose_disk_hangs_lets_another_lead() {

@@ -5,6 +5,7 @@ use crate::checkpoints::Manifest;
 use ebbtide_controller::ledger::{Checkpoint, Report};
 use ebbtide_protocol::timeouts::{LINK_STALL, SEARCH_INTERVAL};
 use ebbtide_protocol::{Stage, stored};
+use ebbtide_runtime::Progress;
 use ebbtide_store::{self as store, Group};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,10 +63,11 @@ impl Lead {
         std::future::pending().await
     }
 
+    /// By steps, since the parts of the job that they stand for depend on the plan.
     fn is_behind(&self, checkpoint: &Checkpoint) -> bool {
+        let steps = |at: Progress| (at.forward_steps, at.reversed_steps);
         self.worker_group.epoch_status().is_some_and(|now| {
-            now.stage != Stage::Saving
-                && now.progress.fraction < checkpoint.reached.progress.fraction
+            now.stage != Stage::Saving && steps(now.progress) < steps(checkpoint.reached.progress)
         })
     }
 
