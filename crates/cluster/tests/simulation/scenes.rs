@@ -155,9 +155,15 @@ fn machines_that_are_lost_together_cost_one_recovery_beside_spares() {
     for machine in seated.filter(|&machine| machine != leader).take(2) {
         scene.storm.hold(Fault::Pause(machine));
     }
+    let (user, job) = (scene.user.clone(), scene.job);
+    let has_done_without = scene.storm.world.outside.spawn(async move {
+        let is_told =
+            |it: Status| it.note.is_some_and(|note| note.contains("no machine that is up"));
+        while !is_told(user.status(job, Duration::from_millis(100)).await) {}
+    });
     scene.storm.pass(Duration::from_secs(10));
-    // If those two held the checkpoint, the job now waits for them, which is another matter.
-    assert_eq!(scene.status().recoveries, 1);
+    // If those two had both copies of a checkpoint or an anchor, the job starts once more without it.
+    assert_eq!(scene.status().recoveries, 1 + u32::from(has_done_without.is_finished()));
 }
 
 fn a_worker_that_lacks_memory_moves_and_is_not_tried_for_long() {
