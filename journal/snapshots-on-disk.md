@@ -26,8 +26,12 @@ These are the planner's counts for the main job, unless they say otherwise.
 Between machines the stretches are even, though that takes more disk. There are three reasons.
 
 - A stretch is a whole number of forward and of reversed batches. A short batch costs a crossing, and makes [the packer](wire.md) forget its past.
-- A stretch leaves at least a batch of memory spare, so the last repeats of the next one need not wait for the last reversed steps of this one. Stretches that shrink with the free memory have none.
+- A stretch begins between two batches, since a loop's first step now has a multiple of 8 for its number. Repeats that need the network then cross six times in 48 steps, and not seven.
 - What lies on disk can outlive an epoch.
+
+With room for every box to grow by 1.7 as cuts slide, the budget holds only 50 snapshots. Stretches then have 48 steps, and a machine writes 5.8 GB into slots of 9.6 GiB. I first left a batch of
+snapshots spare, so that the last repeats of a stretch would not wait for the last reversed steps of the one before. That halved those stretches. The account already has more than that for the queue and
+for checkpoints, which repeats may use, so now only one is left.
 
 The price is that a job which loses a disk in its first pass has nothing in memory to fall back on, and repeats those steps once more than it did before.
 
@@ -64,7 +68,7 @@ So the reverse pass gained 1.08 to 1.15. The first pass lost 11% and 2%, and onc
 
 A temporary line noted each wait of one block's caller, in a job of 2,400 steps on four nodes with 48 snapshots on disk and checkpoints on. Between the turn and the last step, the queue was 96 batches deep
 at every wait, and was still 94 deep after it in the mean. A stretch of the main job has 29 batches, so its repeats are queued three stretches before they are wanted. What holds them back is memory:
-with 113 snapshots and stretches of 96, a repeat waits until the adjoint is 17 steps from having freed its place. That was worked out, and not traced.
+with 113 snapshots and stretches of 96, they can lead the adjoint by 17 steps, and by what the account has spare. That was worked out, and not traced.
 
 A checkpoint in reverse used to take checksums of all the states that were left of its stretch, in one batch of the adjoint. That is 48 states in the mean, or 0.7 GB on each machine. If a stretch's last
 state has a witness from the first pass, it vouches for those that it was made from, and only the first is now read (`Chain` in `rank/witnesses.rs`). That was not timed.
@@ -84,5 +88,5 @@ state has a witness from the first pass, it vouches for those that it was made f
 2. Room for sliding cuts is taken from the snapshots, and so shortens the stretches. A slot on disk is as long as the largest box, and the plan counts all of it against the disk's room, though the file
    has holes. Slots that are dealt out as they are written would not.
 3. A state on disk has its halos, which are a third of it. Packing it as a checkpoint is packed would halve the rest.
-4. A job that is short enough to repeat each step once from memory has stretches that shrink, end inside batches, and leave no memory spare.
+4. A job that is short enough to repeat each step once from memory has stretches that shrink, and end inside batches.
 5. A block that loses a state makes all blocks do without it. With their logs, only that block would have to repeat more.

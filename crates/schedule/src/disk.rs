@@ -135,12 +135,12 @@ impl Disks<'_> {
     }
 
     /// If repeats run beside the reversal: stretches that are all alike, and are each repeated once.
-    /// They are whole batches long, and leave the repeats of the next one a batch of room.
+    /// They are whole batches long, and leave room to read the next one's state early.
     pub fn even(&self, plan: &[Schedule]) -> Option<Vec<Schedule>> {
         let [forward, reverse] = self.limits.behind?.batches?;
         let whole = (1..=reverse).map(|n| n * forward).find(|steps| steps % reverse == 0)?;
         let even = |&own: &Schedule| {
-            let period = own.snapshots.saturating_sub(forward) / whole * whole;
+            let period = (own.snapshots - 1) / whole * whole;
             let states = own.steps.saturating_sub(1).checked_div(period)?.saturating_sub(1);
             let is_of_use = states > 0 && own.stored > 0 && own.repeats() > 0;
             is_of_use.then_some(Schedule { disk: DiskLevel { states, period }, ..own })

@@ -1,7 +1,7 @@
 //! The schedule that all of a job's blocks follow, and the memory that each takes for it.
 
 use super::account::{Account, worst};
-use super::division::Divided;
+use super::division::{Divided, LONG_PERIOD};
 use super::{
     Load, Options, Piece, PlannedJob, Summary, Windows, cost, disk_limits, shelving_period,
 };
@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 /// What leaves the fields is wanted only once its sweep has ended, so that no thread waits for it.
 const WINDOWS: Windows = Windows { lag: STEPS_AHEAD as u32, first: 2, reverse: 2 };
+/// The forward steps between two exchanges, at most.
+pub(super) const LONGEST_BATCH: u64 = (SWEEP_STEPS[0] * LONG_PERIOD) as u64;
 /// Among several blocks, the part of a state's memory that lets each go on while results travel.
 const LEAD_SHARE: f64 = 0.25;
 /// A longer lead would only let a failed check show later.
@@ -163,6 +165,12 @@ impl Summary {
         }
         plan.rank_bytes = plan.total_bytes.div_ceil(ranks.into());
         Ok(PlannedJob { block_seats: seats.clone(), ..job })
+    }
+
+    /// A loop's first step has a multiple of this for its number, under any division. Its states on
+    /// disk then lie between two batches.
+    pub(super) fn loop_alignment(&self) -> u64 {
+        self.block_ranks.map_or(1, |_| LONGEST_BATCH)
     }
 
     pub(super) fn bytes_without_cells(&self, is_first: bool) -> u64 {

@@ -1,6 +1,7 @@
 //! The costly part of preparing a job, which knows nothing of machines or budgets.
 
 use super::account::{self, Account};
+use super::block::LONGEST_BATCH;
 use super::cost::StepCosts;
 use super::reads::{BlockRead, block_reads};
 use super::rings::ring_bytes;
@@ -226,7 +227,7 @@ fn phases(program: &ClassedProgram, classes: &[Sweeps]) -> Result<Vec<PhaseSumma
         }
     };
     let phases = Vec::from_iter(classes[0].phases.iter().enumerate().map(summary));
-    if phases.iter().map(|phase| phase.steps + 1).sum::<u64>() >= MOST_STEPS {
+    if phases.iter().map(|phase| phase.steps + LONGEST_BATCH).sum::<u64>() >= MOST_STEPS {
         return Err(Error::Invalid(format!("a job must have fewer than {MOST_STEPS} steps")));
     }
     Ok(phases)

@@ -285,13 +285,14 @@ impl Summary {
         });
         let (windows, (schedules, needs)) = wide.unwrap_or((narrow, least));
 
-        let mut offset = 0;
+        let mut next = 0u64;
         let phases = schedules.iter().enumerate().map(|(p, &schedule)| {
             let PhaseSummary { steps, stride, is_loop, repeats_sums, .. } = self.phases[p];
-            offset += steps + 1;
+            let offset = next.next_multiple_of(if is_loop { self.loop_alignment() } else { 1 });
+            next = offset + steps + 1;
             let repeat_room =
                 accounts.iter().map(|account| account.repeat_room(p)).fold(1, u64::max);
-            let (offset, costs) = (offset - steps - 1, cost(p));
+            let costs = cost(p);
             PhasePlan { steps, stride, is_loop, schedule, offset, repeat_room, repeats_sums, costs }
         });
         let phases: Vec<PhasePlan> = phases.collect();

@@ -73,7 +73,7 @@ pub struct PhasePlan {
     pub is_loop: bool,
     /// It has no steps if the phase is not reversed.
     pub schedule: Schedule,
-    /// The number of its first step over the whole run. One number is left spare after its last.
+    /// The number of its first step over the whole run. At least one is left spare after its last.
     pub offset: u64,
     /// How many snapshots' memory it takes to repeat a step, on any rank.
     pub(crate) repeat_room: u64,

@@ -142,6 +142,7 @@ fn machines_repeat_each_step_once_if_their_disks_have_room() {
     let ebbtide_schedule::Schedule { disk, snapshots, .. } = roomy.phases[1].schedule;
     assert!(roomy.recomputed_steps < 20_000, "{roomy}");
     assert!(disk.period.is_multiple_of(24) && disk.period < snapshots, "{disk:?}");
+    assert!(roomy.phases[1].offset.is_multiple_of(8));
     assert!(disk.states * disk.period > 19_000, "{disk:?}");
 
     let capped = plan(Some(100 << 20), 1 << 40);
