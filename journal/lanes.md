@@ -62,7 +62,7 @@ is only one more node of its pattern, which the runtime queues after `begin_step
 - **A state carries its own division.** A field has its layout, and a batch that reads one of another layout first fetches it: the wanted area, less what it has, from those who owned that then. Halos,
   moves and old snapshots are that one operation. Cuts follow speeds in the first pass, and the reverse pass retraces them, so that repeats find their log.
 - **Sums and checkpoints** hold up no step that does not need them. That is built, and has [its own page](sums.md).
-- **Each machine's own schedule.** Repeats from a log send nothing. Once their batches stay out of the digest and the rounds, each block may choose its own snapshots.
+- **Each machine's own schedule** would gain nothing, since [snapshots on disk](snapshots-on-disk.md) leave one repeat of each step.
 - **A loss that keeps the survivors' work.** Buffers can lie in memory files, named by step and area. With halos logged by their senders too, the lost area is a new division's fetch.
 - **Periodic grids.** A patch's peer may be the block itself, with an offset. The first rows then wait for the last of the batch before, as they do for a neighbour above.
 - **Sub-steps** are more kernels in a step. A batch already ends wherever its reach would pass the halo.
@@ -109,7 +109,7 @@ The last two rows are of a variant that halved a sweep's steps only if a batch h
 3. **Win back one machine's few percent.** Many short lanes are dear: with 64 in each sweep, the first pass of 256 x 256 takes twice as long as the old tiles did. A model that waits for a sum in
    every step has such lanes, and was not timed. I suspect the board's one lock, under which a woken job reads many other cores' progress.
    Spinning for that lock is untried. The pipeline's own cache line and a lone block's shallow queue came after the timings.
-4. **Repeats that need the network** should rank with the adjoint, as in the prototype. They now come last.
+4. **Repeats that need the network** still come last. Ranking them first [lost a little](snapshots-on-disk.md#what-was-not-kept) on busy cores.
 5. **The planner** still sizes rings for sweeps as long as a batch (`planning/rings.rs`), which is too much, and prices blocks as if nothing overlapped.
 6. Labels, rounds and the log still call a batch a sweep.
 
