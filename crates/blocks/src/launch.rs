@@ -6,7 +6,7 @@ use crate::cutter::Cutter;
 use crate::halos::Exchange;
 use crate::lane::Lane;
 use crate::margin::Margin;
-use crate::memory::Buffer;
+use crate::memory::{Buffer, Chain};
 use crate::order::{Order, Progress, Wait, Wave};
 use crate::queue::{Batch, Pattern};
 use crate::sweep::{Sweep, SweepPlan};
@@ -106,11 +106,12 @@ impl Block {
     }
 
     pub(crate) fn buffer(&self, layers: usize) -> Buffer {
-        self.pool.take(
-            self.layout.capacity * layers,
-            self.is_reverse,
-            (self.ended, self.room_bytes),
-        )
+        self.buffer_for(Some(Chain::of(self.is_reverse, self.is_early)), layers)
+    }
+
+    /// With no chain, it is the one that will be free soonest.
+    pub(crate) fn buffer_for(&self, chain: Option<Chain>, layers: usize) -> Buffer {
+        self.pool.take(self.layout.capacity * layers, chain, (self.ended, self.room_bytes))
     }
 
     pub(crate) fn progress(&mut self, first_row: i32) -> Arc<Progress> {

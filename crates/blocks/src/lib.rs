@@ -138,7 +138,9 @@ pub struct Block {
     queue: Queue,
     /// Whether its steps are.
     is_reverse: bool,
-    /// Whether any have been.
+    /// Whether they belong to a sweep that is not needed yet.
+    is_early: bool,
+    /// Whether any have been reversed.
     has_turned: bool,
     /// The batches so far, those that are known to have ended, and the jobs of all.
     submitted: u64,
@@ -211,6 +213,7 @@ impl Block {
             tuning,
             queue,
             is_reverse,
+            is_early: false,
             has_turned,
             submitted: 0,
             ended: 0,
@@ -250,6 +253,13 @@ impl Block {
         self.is_reverse = is_reverse;
         self.queue.begin_step();
         Ok(())
+    }
+
+    /// Begins or ends a piece of a sweep that is not needed yet. That keeps to buffers of its own, so
+    /// that no other repeats wait for it. All blocks must call this alike.
+    pub fn set_early(&mut self, is_early: bool) {
+        self.flush();
+        self.is_early = is_early;
     }
 
     /// Comes before a forward step of a loop begins. A `step` must always have the same `state`.

@@ -66,28 +66,49 @@ pub struct Buffer {
     pool: Arc<Pool>,
 }
 
+/// Work that waits for no other chain but by the buffers that it takes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Chain {
+    Forward,
+    Reverse,
+    Early,
+}
+
+impl Chain {
+    pub fn of(is_reverse: bool, is_early: bool) -> Self {
+        match (is_reverse, is_early) {
+            (true, _) => Self::Reverse,
+            (_, true) => Self::Early,
+            _ => Self::Forward,
+        }
+    }
+}
+
 impl Pool {
-    /// The last that work of the same direction has freed is still in the cache, and adds no wait.
+    /// The last that work of the same chain has freed is still in the cache, and adds no wait.
     /// Of the others, the first will be free soonest. So repeats run into the room of reversed states.
     /// But they need not wait for one of a batch that has not `ended` while there is room for more.
     pub fn take(
         self: &Arc<Self>,
         length: usize,
-        is_reverse: bool,
+        chain: Option<Chain>,
         (ended, room_bytes): (u64, usize),
     ) -> Buffer {
         let stock = &mut *self.0.lock();
         stock.takings += 1;
         let (taken, spare) = stock.spare.entry(length).or_default();
         *taken = stock.takings;
-        let own = spare.iter().rposition(|(_, uses)| uses.is_reverse == is_reverse);
+        let own =
+            spare.iter().rposition(|(_, it)| chain == Some(Chain::of(it.is_reverse, it.is_early)));
         let is_full = stock.bytes + footprint(length) > room_bytes;
         let other = spare.front().filter(|(_, uses)| is_full || uses.end <= ended).map(|_| 0);
-        let (lines, uses) = own.or(other).and_then(|at| spare.remove(at)).unwrap_or_else(|| {
-            stock.count += 1;
-            stock.bytes += footprint(length);
-            (Lines::new(length, stock.count * 397), Uses::default())
-        });
+        let (lines, mut uses) =
+            own.or(other).and_then(|at| spare.remove(at)).unwrap_or_else(|| {
+                stock.count += 1;
+                stock.bytes += footprint(length);
+                (Lines::new(length, stock.count * 397), Uses::default())
+            });
+        uses.is_early = chain == Some(Chain::Early);
         Buffer { lines: Some(lines), uses: uses.into(), length, pool: self.clone() }
     }
 

@@ -90,6 +90,8 @@ pub struct Uses {
     readers: VecDeque<Arc<Wave>>,
     /// Whether the last was reversed.
     pub is_reverse: bool,
+    /// Whether an early sweep took the buffer.
+    pub is_early: bool,
     /// The batch after the last one's.
     pub end: u64,
 }

@@ -35,8 +35,32 @@ impl Block {
         assert_eq!(own.len(), layers * self.layout.own.cells());
         // In a sweep of its own, nothing asks for its other cells.
         self.flush();
-        let field = self.source(Source::Dense(own, self.layout.own_area()), layers);
+        let source = Source::Dense(own, self.layout.own_area());
+        if self.is_early {
+            return self.make_here(&source, layers);
+        }
+        let field = self.source(source, layers);
         self.drain().map(|()| field)
+    }
+
+    /// On this thread, while the queue goes on. That would hold the source until it had come to it.
+    fn make_here(&mut self, source: &Source, layers: usize) -> Result<Field, Fault> {
+        let (buffer, layout) = (self.buffer_for(None, layers), self.layout.clone());
+        self.fit_pool();
+        let end = buffer.uses().end;
+        self.advance(end, 0)?;
+        for y in layout.own.rows.clone() {
+            let x = layout.trimmed(y, layout.own.tile().x);
+            if !x.is_empty() {
+                let first = (layout.start(y) + x.start as isize) as usize * layers;
+                // SAFETY: these groups lie in the buffer, whose last users have ended.
+                let lines = unsafe {
+                    slice::from_raw_parts_mut(buffer.first().add(first), x.len() * layers)
+                };
+                source.make(&layout, y, x, lines);
+            }
+        }
+        Ok(Field::stored(layers, buffer.into(), layout))
     }
 }
 

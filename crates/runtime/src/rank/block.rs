@@ -200,6 +200,10 @@ impl Engine for OnBlock {
         ebbtide_ir::tidy_pool();
     }
 
+    fn set_early(&mut self, is_early: bool) {
+        self.engine.set_early(is_early);
+    }
+
     fn name_state(&mut self, step: Step, state: &[Array]) {
         if step.in_loop.is_some() {
             self.engine.name_state(step.number, state.iter().filter_map(Array::held));

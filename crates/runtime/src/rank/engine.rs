@@ -32,6 +32,9 @@ pub trait Engine: Send + Sync {
 
     fn begin_pass(&mut self, _phase: usize, _is_reverse: bool) {}
 
+    /// Begins or ends a piece of a sweep that is not needed yet.
+    fn set_early(&mut self, _is_early: bool) {}
+
     /// Comes before a forward step begins. A step always has the same state.
     fn name_state(&mut self, _step: Step, _state: &[Array]) {}
 

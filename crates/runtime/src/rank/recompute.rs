@@ -181,11 +181,13 @@ impl Timeline {
             }
             Action::Park(kept) => {
                 work.parked = Some(self.trail().snapshots.split_off(kept as usize));
+                self.machine.engine.set_early(true);
                 return Ok(());
             }
             Action::Unpark => {
                 self.trail().snapshots.extend(work.parked.take().expect("some were parked"));
                 work.is_at_top = false;
+                self.machine.engine.set_early(false);
                 return Ok(());
             }
             Action::Reverse(_) | Action::Forget => unreachable!("it makes no state"),
