@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// Runs a job on three blocks. Of its checkpoints, it keeps anchors that are about so far `apart`, and
 /// one of the reverse pass at about this `step`. Gives the last of each pass.
-fn interrupted(case: &Case, step: u64, apart: u64) -> (Arc<Shelf>, [Boundary; 2]) {
+pub fn interrupted(case: &Case, step: u64, apart: u64) -> (Arc<Shelf>, [Boundary; 2]) {
     let shelf = case.in_turns(&logged(case, &[1.0, 2.0, 1.0], 20), None).1;
     let (reversed, mut kept): (Vec<_>, _) =
         shelf.complete().into_iter().partition(|at| at.is_reverse());
@@ -20,6 +20,12 @@ fn interrupted(case: &Case, step: u64, apart: u64) -> (Arc<Shelf>, [Boundary; 2]
     kept.push(last[1]);
     shelf.retain(&kept);
     (shelf, last)
+}
+
+/// For any block of a job that was [`interrupted`].
+pub fn from_all_writers(shelf: &Arc<Shelf>, from: Boundary) -> Resume {
+    let everyone = |at| (at, Vec::from_iter((0..3).map(Rank)));
+    Resume { writers: shelf.complete().into_iter().map(everyone).collect(), ..shelf.resume(from) }
 }
 
 #[test]
@@ -66,9 +72,7 @@ fn a_reversal_stops_for_late_sums_only_near_its_anchors() {
 fn it_stands_still_only_for_its_first_sweep_and_fetches_each_halo_once() {
     let case = Model::plain([60, 90], 1200).case().compiled();
     let (shelf, [_, from]) = interrupted(&case, 1190, 300);
-    let (job, mut resume) = (logged(&case, &[1.0; 3], 60), shelf.resume(from));
-    let everyone = |at| (at, Vec::from_iter((0..3).map(Rank)));
-    resume.writers = shelf.complete().into_iter().map(everyone).collect();
+    let (job, resume) = (logged(&case, &[1.0; 3], 60), from_all_writers(&shelf, from));
     let mut marks = Vec::new();
     let note = |workers: &[Worker]| marks.push(workers[0].progress());
     let outcome = case.run_in_turns(&job, &on(&volumes(&job)[..3]), Some(resume), note).unwrap();

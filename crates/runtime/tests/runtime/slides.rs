@@ -4,6 +4,7 @@ use crate::blocks::{block, sea};
 use crate::checkpoints::Shelf;
 use crate::divisions::machines;
 use crate::payloads::{on, volumes};
+use crate::resumed_blocks::{from_all_writers, interrupted};
 use crate::*;
 use std::collections::BTreeSet;
 
@@ -26,17 +27,28 @@ fn paced(
     case: &Case,
     job: &PlannedJob,
     shelf: Option<&Shelf>,
+    pace: impl FnMut(usize, Progress) -> f64,
+) -> (Outcome, Vec<BTreeSet<u64>>) {
+    paced_from(case, job, shelf, None, pace)
+}
+
+fn paced_from(
+    case: &Case,
+    job: &PlannedJob,
+    shelf: Option<&Shelf>,
+    resume: Option<Resume>,
     mut pace: impl FnMut(usize, Progress) -> f64,
 ) -> (Outcome, Vec<BTreeSet<u64>>) {
     let mut sizes = vec![BTreeSet::new(); 3];
     let snapshots = volumes().into_iter().map(|volume| volume as _).collect();
-    let outcome = case.run_in_turns(job, &Local { snapshots, ..on(&volumes()) }, None, |workers| {
-        shelf.inspect(|it| it.tend(&Vec::from_iter(workers.iter().map(Worker::checkpoints))));
-        for (block, worker) in workers.iter().enumerate().filter(|_| workers.len() == 3) {
-            worker.set_cell_time(1e-4 * pace(block, worker.progress()));
-            sizes[block].extend(Some(worker.cells()).filter(|&cells| cells > 0));
-        }
-    });
+    let outcome =
+        case.run_in_turns(job, &Local { snapshots, ..on(&volumes()) }, resume, |workers| {
+            shelf.inspect(|it| it.tend(&Vec::from_iter(workers.iter().map(Worker::checkpoints))));
+            for (block, worker) in workers.iter().enumerate().filter(|_| workers.len() == 3) {
+                worker.set_cell_time(1e-4 * pace(block, worker.progress()));
+                sizes[block].extend(Some(worker.cells()).filter(|&cells| cells > 0));
+            }
+        });
     (outcome.unwrap(), sizes)
 }
 
@@ -103,5 +115,24 @@ fn swinging_cuts_keep_to_the_plan_and_their_checkpoints_suit_any_division() {
         for &from in boundaries.iter().step_by(boundaries.len() / 4) {
             assert_eq!(bits(&case.in_turns(&reader, Some((&shelf, from))).0), bits(&expected));
         }
+    }
+}
+
+#[test]
+fn cuts_may_swing_under_the_early_sweeps_of_a_job_that_has_resumed() {
+    let (case, expected) = (block(20, 2 * STEPS), sea(1, 2 * STEPS, f64::MAX).outcome().unwrap());
+    let (shelf, [_, reversed]) = interrupted(&case, 2 * STEPS - 20, 170);
+    let swing = |block, at: Progress| {
+        if (at.forward_steps + at.reversed_steps) / 130 % 3 == block as u64 { 9.0 } else { 1.0 }
+    };
+    for (from, period) in [(reversed, 0), (reversed, 16), (shelf.complete()[3], 16)] {
+        let mut job = sliding(&case);
+        let states = (2 * STEPS).checked_div(period).map_or(0, |periods| periods - 2);
+        job.plan.phases[1].schedule.disk = ebbtide_schedule::DiskLevel { states, period };
+        job.plan.disk_snapshots = states;
+        let (resume, later) = (from_all_writers(&shelf, from), Shelf::for_blocks(&job));
+        let (outcome, sizes) = paced_from(&case, &job, Some(&later), Some(resume), swing);
+        assert_eq!(bits(&outcome), bits(&expected), "from {from:?}");
+        assert!(sizes.iter().all(|seen| seen.len() > 1), "{sizes:?}");
     }
 }
