@@ -256,7 +256,9 @@ impl Checkpoints {
         let next = self.next_boundary();
         // In reverse, the queue is deep enough to last while its caller is held.
         let mark = round.marks.front().filter(|_| !next.is_reverse());
-        let earliest = mark.map_or(next, |mark| Boundary::forward(2 * next.step() - mark.step()));
+        let ahead = mark.map(|mark| Boundary::forward(2 * next.step() - mark.step()));
+        // One that has stood still would name the boundary that it has just passed.
+        let earliest = ahead.map_or(next, |ahead| ahead.max(next));
         (round.order, round.started) = (Order::HoldAt(earliest), Instant::now());
         Some(earliest)
     }
