@@ -31,7 +31,6 @@ pub enum Errand {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     Border,
-    Awaited,
     Reverse,
     Forward,
 }
@@ -52,7 +51,6 @@ impl Job {
     pub fn rank(&self) -> Rank {
         let urgency = match &self.errand {
             Errand::Lane(lane) if lane.sweep.is_reverse => Urgency::Reverse,
-            Errand::Lane(lane) if lane.sweep.is_awaited => Urgency::Awaited,
             Errand::Lane(_) | Errand::Chore(_) => Urgency::Forward,
             Errand::Patch(..) | Errand::Keep(_) | Errand::Copy(_) => Urgency::Border,
         };

@@ -26,9 +26,6 @@ impl Block {
             team.prepare((&batch, &plan, &self.layout), self.submitted, self.is_reverse)
         };
         let Extent { surplus, exchange } = self.team.as_mut().map(prepare).unwrap_or_default();
-        let is_awaited = self.has_turned
-            && exchange.as_ref().is_some_and(|it| !it.is_offline())
-            && std::env::var_os("EBBTIDE_AWAITED").is_some();
         let wanted = self.layout.own.grown(surplus).meet(&Area::whole(self.layout.shape));
         let mut sweeps = Vec::new();
         exchange.into_iter().for_each(|it| self.exchange(it.into(), &batch.fields, &mut jobs));
@@ -58,7 +55,6 @@ impl Block {
             let own = works.by_ref().skip_while(|&(node, _)| node < nodes.start).take(nodes.len());
             let sweep = Arc::new(Sweep {
                 is_reverse: self.is_reverse,
-                is_awaited,
                 plan: plan.clone(),
                 tiling,
                 layout: self.layout.clone(),

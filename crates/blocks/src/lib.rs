@@ -262,14 +262,6 @@ impl Block {
         self.is_early = is_early;
     }
 
-    /// Comes before two reversed steps that should share a sweep.
-    pub fn begin_pair(&mut self) {
-        let halves = std::env::var_os("EBBTIDE_HALVES").is_some();
-        if self.is_reverse && self.queue.steps() % 2 == 1 && halves {
-            self.flush();
-        }
-    }
-
     /// Comes before a forward step of a loop begins. A `step` must always have the same `state`.
     pub fn name_state<'a>(&mut self, step: u64, state: impl IntoIterator<Item = &'a Field>) {
         if self.team.is_some() {

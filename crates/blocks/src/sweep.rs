@@ -76,8 +76,6 @@ impl SweepPlan {
 
 pub struct Sweep {
     pub is_reverse: bool,
-    /// Whether it is a repeat for which other blocks wait.
-    pub is_awaited: bool,
     pub plan: Arc<SweepPlan>,
     pub tiling: Arc<Tiling>,
     pub layout: Arc<Layout>,

@@ -45,7 +45,7 @@ impl Default for Tuning {
             patch: [16, 8],
             // In reverse it holds one stretch of the schedule, and the repeats of the next.
             window: [8, 96],
-            fused: [4, std::env::var("EBBTIDE_FUSED").map_or(2, |it| it.parse().unwrap())],
+            fused: crate::SWEEP_STEPS,
             followers: 4,
             thread_bytes: crate::OWN_RING_BYTES,
             // Margins cost more than rows that wait in the third-level cache.

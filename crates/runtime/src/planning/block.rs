@@ -106,7 +106,6 @@ impl Summary {
         let (disk, behind) = divided.disks(&pooled);
         let planned = |thrift, shelving: fn(Windows) -> u64| {
             let behind = (thrift == Thrift::None).then_some(behind);
-            let behind = behind.filter(|_| std::env::var_os("EBBTIDE_NO_SHELF").is_none());
             let disk = |windows| DiskLimits { least_period: shelving(windows), behind, ..disk };
             let together = account(true, seats.len() - 1, field_shares.iter().sum(), thrift);
             let job = self.plan_pieces(&pooled, None, windows(thrift), &[together], &disk);

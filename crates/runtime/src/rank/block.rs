@@ -213,9 +213,6 @@ impl Engine for OnBlock {
     fn begin_step(&mut self, step: Step, counters: &Counters) -> Result<(), Fault> {
         self.engine.enter_step(step.in_loop.map(|_| step.number), step.pass == Pass::Reverse);
         self.note_time(counters);
-        if step.pass == Pass::Reverse && step.number % 2 == 1 {
-            self.engine.begin_pair();
-        }
         self.engine.begin_step(step.pass == Pass::Reverse)?;
         self.write_samples()?;
         self.catch_up()

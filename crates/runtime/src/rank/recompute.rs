@@ -43,8 +43,6 @@ pub struct Recomputation<'a> {
     /// For so many more repeats the ranks stay online, so that a checkpoint becomes complete.
     online_steps: u32,
     pub chain: Chain,
-    /// How many of the last actions have each advanced by one step.
-    single_steps: u64,
 }
 
 impl<'a> Recomputation<'a> {
@@ -70,7 +68,6 @@ impl<'a> Recomputation<'a> {
             new_steps,
             online_steps,
             chain,
-            single_steps: 0,
         }
     }
 
@@ -85,34 +82,7 @@ impl<'a> Recomputation<'a> {
     }
 }
 
-static HALVES: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("EBBTIDE_HALVES").is_some());
-
-fn is_field(array: &Array) -> bool {
-    array.held::<ebbtide_blocks::Field>().is_some()
-}
-
 impl Timeline {
-    /// Inside reversed step `n`, makes the fields of its state again, if those were not stored.
-    pub async fn fill(
-        &mut self,
-        work: &mut Recomputation<'_>,
-        n: u64,
-        state: &mut [Array],
-    ) -> Result<(), Stop> {
-        let Some(before) = work.ready.front() else { return Ok(()) };
-        if before.iter().zip(&*state).any(|(it, own)| is_field(it) && !is_field(own)) {
-            let mut values = before[..work.states].to_vec();
-            let step =
-                std::mem::replace(&mut self.machine.step, work.plan.step(n - 1, Pass::Repeat));
-            self.machine.call(&work.code.again, &mut values).await?;
-            self.machine.step = step;
-            let made = state.iter_mut().zip(values).filter(|(_, it)| is_field(it));
-            made.for_each(|(own, field)| *own = field);
-        }
-        Ok(())
-    }
-
     /// Gives the state before step `n`, which is the next that the schedule gives up.
     pub async fn recover(
         &mut self,
@@ -185,7 +155,7 @@ impl Timeline {
             work.ready.push_back(std::mem::take(&mut trail.snapshots[top].values));
             // A checkpoint needs what crossed the first state, until the phase is reversed.
             trail.snapshots.truncate(top.max(1));
-            (work.is_at_top, work.single_steps) = (false, 0);
+            work.is_at_top = false;
         }
     }
 
@@ -198,9 +168,6 @@ impl Timeline {
     ) -> Result<(), Stop> {
         let plan = work.plan;
         work.action = None;
-        let is_single = work.advanced.is_none()
-            && matches!(action, Action::Advance { from, to } if from + 1 == to);
-        work.single_steps = if is_single { work.single_steps + 1 } else { 0 };
         let (from, to, rest) = match action {
             Action::Advance { from, to } => (from, to, Action::Advance { from: from + 1, to }),
             Action::Shelve { from, to } => (from, to, Action::Shelve { from: from + 1, to }),
@@ -269,14 +236,7 @@ impl Timeline {
                 self.pause_shelving().map_err(super::shelf::fault)?;
             }
             let may_repeat = to + 1 < self.trail().cursor.end();
-            let halves = self.machine.is_lazy && *HALVES;
-            if !(halves && is_single && to % 2 == 1) {
-                self.witness(plan, to, &values)?;
-            }
-            if halves && to % 2 == 0 && work.single_steps >= 2 {
-                let before = &mut self.trail().snapshots.last_mut().expect("it was made").values;
-                before.iter_mut().filter(|it| is_field(it)).for_each(|it| *it = Array::default());
-            }
+            self.witness(plan, to, &values)?;
             self.push(values, may_repeat);
         }
         Ok(())

@@ -226,10 +226,9 @@ impl Timeline {
                 }
                 self.save(boundary, saved, &adjoint).await?;
             }
-            let mut state = self.recover(&mut recomputation, n).await?;
+            let state = self.recover(&mut recomputation, n).await?;
             let step = plan.step(n, Pass::Reverse);
             self.begin(step).await?;
-            self.fill(&mut recomputation, n, &mut state).await?;
             self.machine.engine.recall(step, &mut next[phase.pass.finals.len()..])?;
             values.extend_from_slice(&state[..states]);
             values.append(&mut next);
