@@ -156,3 +156,20 @@ fn only(mut graph: Graph, is_kept: &[bool]) -> Graph {
     args.chain(&mut graph.outputs).chain(checked).for_each(|id| *id = places[*id]);
     graph
 }
+
+#[test]
+fn a_cotangents_size_shows_its_nans_and_its_sign_does_not() {
+    use ebbtide_ir::Unary;
+    let has_quick_form = |f| {
+        let bounds = Bounds::centred([4, 4], [4, 4]);
+        let node = |kind, args: &[usize]| Node { kind, args: args.into(), layers: 1, bounds };
+        let nodes = vec![
+            node(Kind::Input, &[]),
+            node(Kind::Pointwise(Pointwise::Binary(Binary::Scale)), &[0, 0]),
+            node(Kind::Pointwise(Pointwise::Unary(f)), &[1]),
+        ];
+        let graph = Graph { nodes, inputs: 1, outputs: vec![2], checks: Vec::new() };
+        quick_form(&graph, &Regions::of(&graph)).is_some()
+    };
+    assert!(has_quick_form(Unary::Abs) && !has_quick_form(Unary::Sign));
+}

@@ -36,7 +36,7 @@ impl Unary {
                     let sign = e.unary(Sign, x);
                     chain(e, g, 1.0, sign)
                 }),
-                traits: Traits::simple(Arithmetic("op_abs"), Nan::MayHide),
+                traits: Traits::simple(Arithmetic("op_abs"), Nan::Shows),
             },
             Sign => Definition {
                 gives: Gives::Number,
