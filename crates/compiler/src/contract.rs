@@ -3,7 +3,7 @@
 //! Forward values keep their bits, so the reverse step takes the branches that the forward one took.
 //! A block has one program for the whole grid, so nothing here depends on how that is divided.
 
-use crate::regroup::timing::Times;
+use crate::regroup::{is_sum, timing::Times};
 use crate::writer::{Writer, at_position};
 use ebbtide_ir::{Binary, Block, DType, Inst, Op, Reduction, Sweeps, Tables, Value};
 use rustc_hash::FxHashMap;
@@ -19,7 +19,27 @@ pub fn contract(sweeps: &mut Sweeps) {
             writer.insts.push(inst);
         }
         step.insts = writer.insts;
+        add_early(step, tables, &times);
     });
+}
+
+/// Moves each addition up to its last operand. A long step is cut into several kernels, which then
+/// hand on a sum in place of its terms and their factors.
+fn add_early(step: &mut Block, tables: &Tables, times: &Times) {
+    let (mut places, mut placed) = (FxHashMap::default(), Vec::new());
+    for (own, inst) in (1..).zip(std::mem::take(&mut step.insts)) {
+        let rises = match inst.op {
+            Op::Const(_) | Op::MulAdd { .. } => true,
+            Op::Reshape => times.of(inst.outs[0]).lag.is_some(),
+            _ => is_sum(&inst, tables) && inst.args.iter().any(|&x| times.of(x).lag.is_some()),
+        };
+        let operands = inst.args.iter().filter_map(|arg| places.get(arg).copied());
+        let place = if rises { operands.max().unwrap_or(0) } else { own };
+        places.extend(inst.outs.iter().map(|&out| (out, place)));
+        placed.push((place, inst));
+    }
+    placed.sort_by_key(|&(place, _)| place);
+    step.insts = placed.into_iter().map(|(_, inst)| inst).collect();
 }
 
 #[derive(Clone)]
@@ -50,7 +70,7 @@ fn products(step: &Block, tables: &Tables, times: &Times) -> FxHashMap<Value, Pr
     let mut products = FxHashMap::<Value, Product>::default();
     let is_shift = |inst: &Inst, product: &Product| {
         matches!(inst.op, Op::Window { .. })
-            && crate::regroup::is_sum(inst, tables)
+            && is_sum(inst, tables)
             && product.window.is_none()
             && !product.scaled
             && !tables[product.factors[1]].is_field

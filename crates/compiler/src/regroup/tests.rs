@@ -137,7 +137,7 @@ fn only_a_cotangents_products_become_multiply_adds() {
     });
     contract(&mut sweeps);
     let each = step_of(&sweeps).insts.iter().map(|inst| (inst.op.name(), inst.args.len()));
-    let wanted = [("mul", 2), ("sub", 2), ("mul_add", 3), ("scale", 2), ("cumsum", 2), ("add", 2)];
+    let wanted = [("mul_add", 3), ("mul", 2), ("sub", 2), ("scale", 2), ("add", 2), ("cumsum", 2)];
     assert_eq!(Vec::from_iter(each), wanted);
 }
 
@@ -152,4 +152,16 @@ fn a_sum_by_parts_goes_the_way_of_the_cotangent() {
     let each = Vec::from_iter(step_of(&sweeps).insts.iter().map(|inst| &inst.op));
     let up = &Op::Cumsum { axis: 0, reverse: true };
     assert_eq!(Vec::from_iter(each.iter().map(|&op| op == up)), [true, false, false, true, false]);
+}
+
+#[test]
+fn a_term_is_added_as_soon_as_it_is_made() {
+    let mut sweeps = sweeps(|b, state, g| {
+        let product = b.binary(Binary::Scale, g, state)?;
+        let other = b.unary(Unary::Exp, state)?;
+        Ok(vec![b.binary(Binary::Add, g, product)?, other])
+    });
+    contract(&mut sweeps);
+    let names = Vec::from_iter(step_of(&sweeps).insts.iter().map(|inst| inst.op.name()));
+    assert_eq!(names, ["mul_add", "exp"]);
 }

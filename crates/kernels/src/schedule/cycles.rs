@@ -33,7 +33,7 @@ const FLAT_DIVISION: f64 = 2.0;
 /// A division that a pass must wait for.
 const AWAITED: f64 = 6.0;
 const PASS: f64 = 3.0;
-const STAGE: f64 = 5.0;
+const STAGE: f64 = 15.0;
 
 /// More would hide little more, and each wastes work at the end of a row.
 const MOST_ABREAST: usize = 3;
