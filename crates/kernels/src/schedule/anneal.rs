@@ -15,13 +15,13 @@ use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 
 /// The moves of a thorough search, for each node that does work.
-const MOVES: usize = 12;
+const MOVES: usize = 8;
 /// The nodes that one chain of moves may lay out in all, which bounds its time for any kernel.
 const EFFORT: usize = 6_000_000;
 /// How many chains run side by side. It is fixed, so that the result is too.
 const CHAINS: u64 = 3;
 /// At first, a move that loses about this many cycles in each layer is accepted.
-const HEAT: f64 = 1.5;
+const HEAT: f64 = 1.2;
 
 struct Annealing<'a> {
     graph: &'a Graph,
@@ -128,6 +128,10 @@ impl<'a> Annealing<'a> {
             let Some(cycles) = prices.cycles(&trial) else {
                 continue;
             };
+            // Values that are stored to no effect would take up most of the later moves.
+            if cycles == now && trial.stored[id] && !choice.stored[id] {
+                continue;
+            }
             let cooling = (1.0 - 1.2 * done as f64 / moves as f64).max(0.0).powi(2);
             let scale = (self.graph.nodes[id].layers as f64).max(3.0);
             if cycles <= now - HEAT * scale * cooling * (1.0 - random.unit()).ln() {
@@ -143,15 +147,16 @@ impl<'a> Annealing<'a> {
     /// A choice that differs a little, and the node where it does. It stores one more value, puts
     /// one off or back, or stops storing one, perhaps for another a step or two away.
     fn changed(&self, choice: &Choice, random: &mut Random) -> Option<(Choice, usize)> {
-        let is_layered = random.unit() < 0.6;
         let (draw, mut trial) = (random.unit(), choice.clone());
-        let suits = |&id: &usize| {
-            (self.graph.nodes[id].layers > 1) == is_layered && choice.stored[id] == (draw > 0.25)
+        let suits = |&id: &usize| match draw {
+            ..0.25 => !choice.stored[id],
+            ..0.4 => choice.stored[id],
+            _ => choice.stored[id] && !self.graph.outputs.contains(&id),
         };
         let id = random.pick(&Vec::from_iter(self.workers.iter().copied().filter(suits)))?;
         match draw {
-            ..=0.25 => trial.stored[id] = true,
-            _ if draw < 0.4 || self.graph.outputs.contains(&id) => trial.is_late[id] ^= true,
+            ..0.25 => trial.stored[id] = true,
+            ..0.4 => trial.is_late[id] ^= true,
             _ => {
                 (trial.stored[id], trial.is_late[id]) = (false, false);
                 let mut other = id;
