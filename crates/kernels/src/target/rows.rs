@@ -13,6 +13,11 @@ pub fn floor(column: isize) -> isize {
 }
 
 #[inline(always)]
+pub fn starts_group(vector: isize) -> bool {
+    vector & (GROUP - LANES) == 0
+}
+
+#[inline(always)]
 pub unsafe fn row(rows: *const *mut f64, nth: usize) -> *mut f64 {
     *rows.add(nth)
 }

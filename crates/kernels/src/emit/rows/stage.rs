@@ -69,7 +69,7 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
         line!(text, "fetch(vector(row(rows, {nth}), {next}));");
     }
     // The vectors of a group share each line of a flat row.
-    let mut flat = format!("if x{EACH} % GROUP == 0 {{\n{flat}}}\n{ends}");
+    let mut flat = format!("if starts_group(x{EACH}) {{\n{flat}}}\n{ends}");
     for layers in &body.memory.heights {
         flat.insert_str(0, &format!("let x{layers}{EACH} = index(x{EACH} * {layers});\n"));
     }
