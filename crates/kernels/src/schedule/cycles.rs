@@ -22,6 +22,9 @@ const STALL: f64 = 0.5;
 /// Each value that a pass holds throughout, beyond the `REGISTERS` that it can spare.
 const SPILL: f64 = 0.3;
 const REGISTERS: usize = 20;
+/// Each row that a pass uses, beyond the `STREAMS` that the processor can fetch ahead.
+const UNFORESEEN: f64 = 1.5;
+const STREAMS: usize = 24;
 /// Each line that a stage uses, beyond the `NEAR_LINES` that stay in the first-level cache.
 const CROWDING: f64 = 0.6;
 const NEAR_LINES: usize = 512;
@@ -83,6 +86,8 @@ struct Loop {
     kept: usize,
     registers: usize,
     chain: usize,
+    read: Vec<(Buffer, i32)>,
+    written: usize,
 }
 
 impl Loop {
@@ -93,7 +98,9 @@ impl Loop {
         let stall = (self.chain as f64 / abreast as f64 - busy).max(0.0);
         let spills = (self.registers * abreast).saturating_sub(REGISTERS) as f64 / abreast as f64;
         let each = OPERATION * operations + LOAD * loads + JOIN * joins + KEPT * kept;
-        (each + STALL * stall + SPILL * spills) * self.layers as f64 + PASS / abreast as f64
+        let streams = (self.read.len() + self.written).saturating_sub(STREAMS) as f64;
+        (each + STALL * stall + SPILL * spills + UNFORESEEN * streams) * self.layers as f64
+            + PASS / abreast as f64
     }
 }
 
@@ -183,6 +190,7 @@ impl Work {
         own.registers += usize::from(chain > 0);
         own.kept += usize::from(is_kept);
         let is_written = matches!(step.action, Action::Store(_));
+        own.written += usize::from(is_written);
         self.lines += step.layers * usize::from(is_kept || is_written);
         self.cycles += if is_written { WRITTEN * step.layers as f64 } else { 0.0 };
     }
@@ -195,6 +203,9 @@ impl Work {
             _ if column.height(id) == 1 => own.registers += 1,
             Action::Load { buffer, offset: [down, across], .. } => {
                 own.loads += 1;
+                if !own.read.contains(&(buffer, down)) {
+                    own.read.push((buffer, down));
+                }
                 own.joins += usize::from(across != 0);
                 for side in [0, across.signum()] {
                     if self.columns.insert((buffer, down, side)) {
