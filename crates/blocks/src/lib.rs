@@ -259,6 +259,8 @@ impl Block {
     /// that no other repeats wait for it. All blocks must call this alike.
     pub fn set_early(&mut self, is_early: bool) {
         self.flush();
+        // The other repeats may need the room of a state that it is writing.
+        self.end_shelving();
         self.is_early = is_early;
     }
 

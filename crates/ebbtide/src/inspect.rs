@@ -174,7 +174,9 @@ fn walk(schedule: Schedule) -> String {
             Action::Advance { from, to } | Action::Shelve { from, to } => {
                 format!("repeat {}, and store state {to}", span(from, to - 1))
             }
-            Action::Park(_) | Action::Unpark => unreachable!("a cursor makes no sweep early"),
+            Action::Park(_) | Action::Drop | Action::Unpark => {
+                unreachable!("a cursor makes no sweep early")
+            }
             Action::Forget => "forget the state that was loaded".into(),
             Action::Reverse(step) => {
                 let reverses = |action: &Action| matches!(action, Action::Reverse(_));

@@ -21,7 +21,9 @@ pub enum Action {
     Reverse(u64),
     /// Set all but the lowest so many states aside. Only an [`Early`](crate::Early) sweep does that.
     Park(u64),
-    /// Put those back on top.
+    /// Take out the top state, which is on disk too.
+    Drop,
+    /// Put the parked ones back on top.
     Unpark,
 }
 
@@ -205,7 +207,7 @@ impl Cursor {
             ))
             .saturating_add(later.saturating_mul(each))
             .saturating_add(Schedule::repeats_in_stretch(self.end - to, snapshots - 1));
-        let is_long = to - from > self.in_memory;
+        let is_long = self.end - from > self.in_memory;
         (is_long || with_disk < Schedule::repeats_in_stretch(self.end - from, snapshots))
             .then_some((to, Action::Shelve { from: top, to }))
     }

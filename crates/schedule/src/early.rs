@@ -9,10 +9,8 @@ use crate::binomial::least;
 use crate::{Action, Cursor};
 use std::collections::VecDeque;
 
-/// A sweep holds so many states besides those that it leaves: where a piece began, and where it ended.
+/// While a piece runs, it holds so many more states: its start, and one that is being written.
 const PASSING: u64 = 2;
-/// Long sweeps leave only their last state in memory, if there is a disk level for the others.
-const ROOM_BESIDE_DISK: u64 = 6;
 
 /// Where the turns between sweeping and reversing cut no batch of steps in two.
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +26,7 @@ pub struct Rhythm {
 #[derive(Debug)]
 pub struct Early {
     rhythm: Rhythm,
-    /// The most states that the sweeps may hold.
+    /// The most states that the sweeps may hold between their pieces.
     room: u64,
     /// A copy of the cursor, which has passed the last of the sweeps.
     scout: Option<Cursor>,
@@ -48,6 +46,8 @@ struct Sweep {
     left: VecDeque<Action>,
     /// The states that it has put on the stack. Those of the last sweep are lowest, above the first state.
     held: u64,
+    /// Its last state, if it has left that on disk.
+    shelved: Option<u64>,
 }
 
 impl Early {
@@ -58,15 +58,15 @@ impl Early {
         let gaps = [0].into_iter().chain(states()).zip(states().chain([end]));
         let longest = gaps.map(|(from, to)| to - from).max().filter(|&steps| steps > 0)?;
         let snapshots = cursor.snapshots();
-        let most = Some(snapshots / 4).filter(|&most| most > PASSING)?;
+        let most = Some(snapshots / 4).filter(|&most| most >= 2)?;
         // One is left over, so that a short sweep does not keep the next from beginning.
-        let reach = |room: u64| (room - PASSING - 1).saturating_mul(snapshots - 2 * room);
-        // A state is also held while it is written.
-        let (room, written) = match cursor.disk().states {
-            0 => (least(PASSING + 1, most, |room| reach(room) >= longest), 0),
-            _ => (ROOM_BESIDE_DISK.min(most), 1),
+        let reach = |room: u64| (room - 1).saturating_mul(snapshots - 2 * room);
+        let (room, in_memory) = match cursor.disk().states {
+            0 => (least(2, most, |room| reach(room) >= longest), u64::MAX),
+            // A disk level's stretches may leave no more. The queue hides a sweep of one or two.
+            _ => (1, 2 * snapshots),
         };
-        cursor.do_without(room + written, reach(room));
+        cursor.do_without(room, in_memory);
         let (scout, sweeps, reversed, ready) = Default::default();
         Some(Self { rhythm, room, scout, sweeps, reversed, ready })
     }
@@ -84,14 +84,15 @@ impl Early {
 
     fn follow_reversed(&mut self, cursor: &mut Cursor) {
         if self.sweeps.back().is_none_or(|last| last.left.is_empty()) {
-            let scout = self.scout.get_or_insert_with(|| cursor.clone());
-            self.sweeps.extend(Sweep::next_of(scout, self.room));
+            self.sweeps.extend(Sweep::next_of(self.scout.get_or_insert_with(|| cursor.clone())));
         }
         self.reversed += 1;
+        let is_turn = self.reversed >= self.rhythm.reverse || !cursor.can_reverse();
         if let Some(sweep) = self.sweeps.pop_front_if(|sweep| sweep.due == cursor.end()) {
             cursor.take(sweep.actions).for_each(drop);
             (self.ready, self.reversed) = (sweep.left, 0);
-        } else if self.reversed == self.rhythm.reverse || !cursor.can_reverse() {
+            self.ready.extend(sweep.shelved.map(Action::Unshelve));
+        } else if is_turn && cursor.depth() + PASSING <= cursor.snapshots() {
             let reversed = std::mem::take(&mut self.reversed);
             let room = self.room - self.sweeps.iter().rev().skip(1).map(|it| it.held).sum::<u64>();
             if let Some(sweep) = self.sweeps.back_mut() {
@@ -103,54 +104,64 @@ impl Early {
 }
 
 impl Sweep {
-    /// The next that needs no state in memory but the first, as far as it has the `room`.
-    fn next_of(scout: &mut Cursor, room: u64) -> Option<Self> {
+    /// The next that needs no state in memory but the first.
+    fn next_of(scout: &mut Cursor) -> Option<Self> {
         let first = loop {
             match (scout.depth(), scout.next()?) {
                 (2.., _) | (_, Action::Unshelve(_)) => {}
                 (_, first) => break first,
             }
         };
-        let (due, mut left, mut held) = (scout.end(), VecDeque::new(), 0);
+        let (due, mut left) = (scout.end(), VecDeque::new());
         for action in [first].into_iter().chain(scout) {
+            let has_shelved = left.iter().any(|it| matches!(it, Action::Shelve { .. }));
             match action {
-                Action::Forget => held -= 1,
+                Action::Forget => {}
                 // From here on the states are reversed as they are.
                 Action::Advance { from, to } if to == from + 1 => break,
                 Action::Reverse(_) | Action::Unshelve(_) => break,
-                _ if held + PASSING > room => break,
-                _ => held += 1,
+                _ if has_shelved => break,
+                _ => {}
             }
             left.push_back(action);
         }
-        (held > 0).then_some(Self { due, actions: left.len(), left, held: 0 })
+        (!left.is_empty()).then_some(Self {
+            due,
+            actions: left.len(),
+            left,
+            held: 0,
+            shelved: None,
+        })
     }
 
     fn steps(&self) -> u64 {
         self.left.iter().filter_map(|action| action.steps()).map(|it| it.end - it.start).sum()
     }
 
-    /// The actions for at least so many steps, as far as they have the `room`.
+    /// The actions for at least so many steps, as far as it has the `room` for the states that they leave.
     fn piece(&mut self, steps: u64, rhythm: Rhythm, room: u64) -> VecDeque<Action> {
         let start = self.left.iter().find_map(|action| action.steps()).map_or(0, |it| it.start);
         let end = (rhythm.offset + start + steps).next_multiple_of(rhythm.forward) - rhythm.offset;
         let (kept, mut piece) = (1 + self.held, VecDeque::new());
         while let Some(&action) = self.left.front()
-            && (action == Action::Forget || self.held < room)
+            && let replaces = self.left.get(1) == Some(&Action::Forget)
+            && (action == Action::Forget || replaces || self.held < room)
             && action.steps().is_none_or(|steps| steps.start < end)
         {
             if let Some([before, after]) = action.cut_at(end) {
                 self.left[0] = after;
                 // The state at the cut is forgotten once the next has been made, as its start may be.
-                match self.left.get(1) {
-                    Some(Action::Forget) => self.left.push_front(Action::Forget),
-                    _ => self.left.insert(1, Action::Forget),
-                }
+                self.left.insert(usize::from(!replaces), Action::Forget);
                 self.left.push_front(before);
                 continue;
             }
             self.held = if action == Action::Forget { self.held - 1 } else { self.held + 1 };
             piece.extend(self.left.pop_front());
+        }
+        let last = piece.iter().rfind(|&&action| action != Action::Forget);
+        if let Some(&Action::Shelve { to, .. }) = last.filter(|_| self.left.is_empty()) {
+            (self.held, self.shelved) = (self.held - 1, Some(to));
+            piece.push_back(Action::Drop);
         }
         if !piece.is_empty() {
             piece.push_front(Action::Park(kept));

@@ -44,6 +44,7 @@ fn carry_out(schedule: Schedule, durable: &[u64], (at, is_reverse): (u64, bool))
                 stack.push(state);
             }
             Action::Forget => _ = stack.remove(stack.len() - 2),
+            Action::Drop => assert!(on_disk.contains(&stack.pop().unwrap())),
             Action::Park(kept) => assert!(parked.replace(stack.split_off(kept as usize)).is_none()),
             Action::Unpark => {
                 stack.extend(parked.take().unwrap());
@@ -83,6 +84,14 @@ fn a_reversal_waits_only_for_the_sweep_from_its_first_anchor() {
             assert!(counts.repeats < 2 * at + (20_000 - at) * u64::from(!is_reverse), "{counts:?}");
         }
     }
+}
+
+#[test]
+fn early_sweeps_leave_the_stretches_of_a_full_disk_level_whole() {
+    let durable = Vec::from_iter((1..20).map(|n| n * 480));
+    let counts = carry_out(on_blocks(20_000, 50, 48), &durable, (9600, true));
+    assert!(counts.longest_wait <= 3 * 48, "{counts:?}");
+    assert!(counts.repeats <= 2 * 9600, "{counts:?}");
 }
 
 #[test]

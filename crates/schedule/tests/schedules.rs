@@ -66,7 +66,7 @@ fn carry_out_holding(
             Action::Forget => {
                 assert!(durable.contains(&stack.remove(stack.len() - 2)));
             }
-            Action::Park(_) | Action::Unpark => panic!("no sweep is early"),
+            Action::Park(_) | Action::Drop | Action::Unpark => panic!("no sweep is early"),
             Action::Reverse(step) => {
                 end -= 1;
                 assert_eq!((stack.pop(), step), (Some(end), end));

@@ -135,7 +135,7 @@ pub trait Fields {
     /// Comes after those steps. Gives the states that now lack only their labels, or waits for `all`.
     fn end_shelving(&mut self, all: bool) -> Result<Vec<Unlabelled>, Fault>;
 
-    /// Gives those up to the state at this position, if that lacks its label. It ends no batch.
+    /// Gives those up to the state at this position, if that lacks its label.
     fn await_shelving(&mut self, position: u64) -> Result<Vec<Unlabelled>, Fault>;
 
     /// For the state before a step. It only queues the reading, so damage shows later.

@@ -184,6 +184,10 @@ impl Timeline {
                 self.machine.engine.set_early(true);
                 return Ok(());
             }
+            Action::Drop => {
+                self.trail().snapshots.pop();
+                return Ok(());
+            }
             Action::Unpark => {
                 self.trail().snapshots.extend(work.parked.take().expect("some were parked"));
                 work.is_at_top = false;

@@ -74,9 +74,9 @@ impl OnBlock {
         Ok(ended)
     }
 
-    /// The newest is never read back, since a sweep leaves its last state in memory.
     pub(super) fn await_draft(&mut self, position: u64) -> Result<Vec<Unlabelled>, Fault> {
-        let mut ended = Vec::new();
+        let is_newest = self.drafts.newest.as_ref().is_some_and(|it| it.state.position == position);
+        let mut ended = if is_newest { self.end_draft(false)? } else { Vec::new() };
         while self.drafts.older.iter().any(|draft| draft.state.position == position)
             && let Some(draft) = self.drafts.older.next_of_all()
         {
