@@ -78,11 +78,11 @@ fn it_stands_still_only_for_its_first_sweep_and_fetches_each_halo_once() {
     let outcome = case.run_in_turns(&job, &on(&volumes(&job)[..3]), Some(resume), note).unwrap();
 
     marks.dedup_by_key(|it| it.reversed_steps);
-    marks.retain(|it| (100..1150).contains(&it.reversed_steps));
+    marks.retain(|it| it.reversed_steps > job.plan.progress_at(from).reversed_steps);
     // Each step is repeated twice.
     let ahead = |at: &Progress| at.recomputed_steps as i64 - 2 * at.reversed_steps as i64;
     let waits = marks.windows(2).map(|pair| ahead(&pair[1]) - ahead(&pair[0]));
     assert!(waits.clone().max().unwrap() < 120, "{:?}", waits.max());
     // The last stretch after each anchor is repeated only once, and so needs the network.
-    assert!(outcome.statistics.offline_steps > 1200 - 5 * 60, "{:?}", outcome.statistics);
+    assert!(outcome.statistics.offline_steps + 5 * 60 > from.step(), "{:?}", outcome.statistics);
 }

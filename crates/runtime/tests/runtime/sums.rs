@@ -353,6 +353,23 @@ fn slow_steps_are_queued_only_a_few_batches_ahead() {
 }
 
 #[test]
+fn a_block_proposes_a_boundary_ahead_and_never_one_that_it_has_passed() {
+    let case = Model::plain([30, 40], 100).case().compiled();
+    let (job, mut leads) = (logged(&case, &[1.0; 2], 20), Vec::new());
+    let mut ticks = [1, 1, 1, 3].into_iter().cycle();
+    let propose = |workers: &[Worker]| {
+        (0..ticks.next().unwrap()).for_each(|_| workers[0].tick());
+        let checkpoints = workers[0].checkpoints();
+        let (next, proposed) = (checkpoints.next_boundary(), checkpoints.propose().unwrap());
+        checkpoints.decide(None);
+        assert!(proposed >= next, "{proposed:?} is before {next:?}");
+        leads.push(proposed > next);
+    };
+    case.run_in_turns(&job, &crate::payloads::on(&volumes(&job)), None, propose).unwrap();
+    assert!(leads.contains(&true));
+}
+
+#[test]
 fn no_checkpoint_passes_a_drifting_repeat_however_late_its_witness() {
     let sound = Model::plain([30, 40], 400).case().compiled();
     let (job, expected) = (logged(&sound, &[1.0; 3], 40), bits(&sound.outcome().unwrap()));
