@@ -15,7 +15,7 @@ import ebbtide as eb
 
 pytestmark = pytest.mark.slow
 
-TOLERANCES = dict.fromkeys(["drifters", "flood", "coupled", "channel"], 1e-10) | {
+TOLERANCES = dict.fromkeys(["drifters", "flood", "coupled", "channel", "shelf"], 1e-10) | {
     "groundwater": 1e-8
 }
 
@@ -75,6 +75,13 @@ def test_the_flood_wets_part_of_the_valley_and_changes_its_time_step(forward):
     outputs = forward(example.flood, inputs, ranks=3).outputs
     assert 0.1 < np.mean(outputs["peak"].values > example.DRY) < 0.9
     assert outputs["dt"].max() > 2 * outputs["dt"].min()
+
+
+def test_the_shelf_runs_on_blocks_with_one_checksum(gradient):
+    example, inputs, *_ = serial_answer("shelf")
+    assert eb.trace(example.shelf, inputs, ranks=7).blocks == "yes"
+    ways = [{"ranks": 1}, {"ranks": 7}, {"ranks": 6, "ranks_per_process": 2}]
+    assert len({gradient(example.shelf, inputs, fresh=True, **way).checksum for way in ways}) == 1
 
 
 def test_all_of_the_channel_but_its_halos_is_fused():

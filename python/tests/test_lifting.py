@@ -81,7 +81,6 @@ def test_a_model_that_differs_only_on_many_ranks_is_not_proved_there(is_odd):
 
 SLOW = {
     "in every step": lambda grid, x, n: grid.record("x", x) or x,
-    "inner loop": lambda grid, x, n: eb.for_loop(lambda y, _: np.sin(y), x, 500),
     "of a field": lambda grid, x, n: x * np.prod(x, axis=0),
 }
 

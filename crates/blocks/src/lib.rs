@@ -276,6 +276,13 @@ impl Block {
         }
     }
 
+    /// Within a step, where what follows would widen the margins of all that came before. Such
+    /// batches are too unequal to keep threads busy by following one another.
+    pub fn end_batch(&mut self) {
+        self.tuning.followers = 1;
+        self.flush();
+    }
+
     /// Those that all the work so far lies in.
     pub fn batches(&self) -> u64 {
         self.submitted + u64::from(self.queue.len() > 0)

@@ -8,6 +8,7 @@ mod branches;
 mod bundle;
 mod care;
 mod contract;
+mod flips;
 mod fusion;
 mod known;
 mod overlap;
@@ -41,7 +42,7 @@ pub enum Pass {
     Unroll,
     /// Makes constants of time indices that go round.
     Rotate,
-    /// Puts axes in the order `[layer, y, x]`, and splits small extra ones apart.
+    /// Puts axes in the order `[layer, y, x]`, splits small extra ones apart, and cancels reversals.
     Arrange,
     /// Makes windows of slices, and selects of updates.
     Windows,
@@ -134,6 +135,7 @@ fn differentiated(
         watch.traced(Pass::Rotate, rank, &code)?;
 
         arrange::arrange(&mut code);
+        flips::cancel_flips(&mut code);
         if frame_of(program).is_some() {
             reads::narrow_reads(&mut code.main);
         }

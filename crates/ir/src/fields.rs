@@ -17,7 +17,8 @@ pub(crate) fn gives_field(
     let is_flat = |ty: &Type| ty.shape.iter().rev().take(2).all(|&extent| extent == 1);
     let Some(field) = args.iter().find(|ty| ty.is_field) else {
         return Ok(match op {
-            Op::Const(_) | Op::Window { .. } | Op::Spread { .. } | Op::Row => is_stated,
+            Op::Const(_) | Op::Window { .. } | Op::Spread { .. } => is_stated,
+            Op::EmptyStack | Op::Row => is_stated,
             Op::Broadcast => is_stated && is_flat(args[0]),
             _ => false,
         });
@@ -40,6 +41,8 @@ pub(crate) fn gives_field(
         Op::Cumsum { axis, .. } | Op::Tridiagonal { axis, .. } => {
             *axis + 2 < shape.len() && meet(args)
         }
+        Op::Push => args[0].is_field && args[2].is_field,
+        Op::Row => is_stated,
         Op::Window { .. } | Op::Reduce { .. } => return Ok(keeps_plane),
         _ => return Ok(false),
     };

@@ -23,7 +23,7 @@ mod verdict;
 
 pub use build::{Binary, Isa, tidy_cache};
 pub use compiler::Compiler;
-pub use cut::{REACH, why_unfused};
+pub use cut::{REACH, is_sub_stepping, why_unfused};
 pub use frame::extents;
 pub use library::{Form, Library, OWN_SCRATCH};
 pub use source::{Source, Tuning, fuse, fuse_with, outline};

@@ -67,8 +67,14 @@ fn add_samples(
     }
 }
 
+/// That of fields is a field too, since a block holds only its own cells of each row.
 fn stack_type(most: u64, row: &Type) -> Type {
-    Type::new(DType::Float, &[1 + most as usize * row.elements()])
+    match (row.layers(), row.shape.last_chunk()) {
+        (Some(layers), Some(&[rows, columns])) => {
+            Type::field(DType::Float, &[1 + most as usize * layers, rows, columns])
+        }
+        _ => Type::new(DType::Float, &[1 + most as usize * row.elements()]),
+    }
 }
 
 impl Reverser<'_> {

@@ -4,12 +4,14 @@ mod fusable;
 mod reasons;
 mod repeat;
 mod rounds;
+mod segments;
 
 use ebbtide_ir::{Block, Fused, Inst, Op, Sweeps, Tables, Value};
 use fusable::{Frames, Plane, Role, may_fail, role};
 pub use fusable::{REACH, plane, table};
 pub use reasons::why_unfused;
 use rustc_hash::{FxHashMap, FxHashSet};
+pub use segments::is_sub_stepping;
 use std::sync::Arc;
 
 /// The values that are one number throughout. Kernels take these as literals.
@@ -46,7 +48,13 @@ fn cut_block(block: &mut Block, tables: &mut Tables, literals: &mut Literals, ha
         inst.op.blocks_mut().for_each(|nested| cut_block(nested, tables, literals, has_fields));
     }
     crate::product::find(block, tables);
-    let mut cutter = Cutter::new(block, tables, literals, has_fields);
+    let has_sub_steps = block.insts.iter().any(|inst| is_sub_stepping(inst, tables));
+    if has_sub_steps {
+        segments::arrange(block, tables);
+    }
+    let mut cutter = Cutter { has_sub_steps, ..Cutter::new(block, tables, literals, has_fields) };
+    // A block writes over no field.
+    cutter.overwritten.retain(|&x| !(has_sub_steps && cutter.tables[x].is_field));
     cutter.settle_roles();
     let groups = cutter.groups();
     let mut insts = cutter.rewrite(groups);
@@ -66,6 +74,7 @@ struct Cutter<'a> {
     tables: &'a mut Tables,
     literals: &'a Literals,
     has_fields: bool,
+    has_sub_steps: bool,
     /// Once settled, a `View` is in no group: each kernel that reads it gets a copy.
     roles: Vec<Role>,
     frames: Vec<Plane>,
@@ -111,6 +120,7 @@ impl<'a> Cutter<'a> {
             tables,
             literals,
             has_fields,
+            has_sub_steps: false,
             roles,
             frames,
             made_by: outs.collect(),

@@ -29,8 +29,9 @@ impl Cutter<'_> {
         let handed = group.iter().flat_map(|&user| makers(user)).filter(|at| !own.contains(at));
         let handed = BTreeSet::from_iter(handed);
         let cells = group.first().map_or(0, |&at| self.tables[self.insts[at].outs[0]].elements());
-        // On a block, a repeated stencil would need a deeper halo.
-        let takes_stencils = handed.len() >= MANY_HANDED && !self.has_fields;
+        // A block's kernels share a sweep, unless sub-steps part them.
+        let takes_stencils =
+            handed.len() >= MANY_HANDED && (!self.has_fields || self.has_sub_steps);
         if !takes_stencils
             && (cells < UNCACHED.get() || !group.iter().all(|&at| self.is_pointwise(at)))
         {

@@ -6,6 +6,7 @@
 //! instruction parts it. Work then sinks towards its users wherever that hands on less.
 
 use super::fusable::{Role, may_fail};
+use super::segments::{is_source, is_sub_stepping};
 use super::{Cutter, Group};
 use ebbtide_ir::{Inst, Op, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -108,7 +109,9 @@ impl Cutter<'_> {
                         plain_round = plain_round.max(made).max(read.copied().unwrap_or(0));
                     }
                     rounds[at] = plain_round;
-                    if holds(&inst.op, waits) {
+                    let ends_kernel = is_sub_stepping(inst, self.tables)
+                        || self.has_sub_steps && is_source(inst, self.tables);
+                    if ends_kernel || holds(&inst.op, waits) {
                         after_wait = plain_round;
                     }
                     if holds(&inst.op, |op| matches!(op, Op::Check { .. })) {

@@ -11,6 +11,9 @@ use std::sync::Arc;
 /// The most elements in each array of [`FieldWork::Small`], as a profile may have.
 const SMALL_LEN: Threshold = Threshold(128);
 
+/// The sub-steps of a sweep. With more, its margins cost more than storing their flat fields does.
+pub const SWEEP_TURNS: u64 = 4;
+
 #[derive(Debug)]
 pub enum FieldWork {
     /// With the layers of each output.
@@ -39,6 +42,12 @@ pub enum FieldWork {
         layers: usize,
     },
     CountKinks,
+    /// A stack of fields is a list of their handles, so these move no cell.
+    EmptyStack,
+    Push,
+    Row,
+    /// Comes before each sub-step, with its number, and after the last.
+    SubStep,
     Columns {
         work: Columns,
         bytes: u64,
@@ -124,6 +133,9 @@ pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Ki
         (Op::Spread { cells }, Some(layers)) if from.is_none() => {
             FieldWork::Spread { cells: cells.clone(), layers }
         }
+        (Op::EmptyStack, _) => FieldWork::EmptyStack,
+        (Op::Push, _) => FieldWork::Push,
+        (Op::Row, _) => FieldWork::Row,
         (Op::CountKinks, _) => FieldWork::CountKinks,
         _ if let Some(work) = Columns::new(inst, tables) => {
             let fields = inst.args.iter().chain(&inst.outs).filter(|value| layers(value).is_some());

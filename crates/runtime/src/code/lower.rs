@@ -1,7 +1,7 @@
 //! Lowers one block. It is walked backwards, so that the first sight of a value is its last use.
 
 use super::copies::{Chain, Item, arrange};
-use super::fields::lower_on_fields;
+use super::fields::{FieldWork, lower_on_fields};
 use super::{Code, Instruction, Kind, Message, Operand, Operands, Sizes, Target};
 use ebbtide_comm::Expected;
 use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Scalars, Site, Tables, Type, Value};
@@ -265,7 +265,15 @@ impl Lowering<'_> {
 
     fn repeat(&mut self, inst: &Inst, most: u64, body: &Block) {
         let (index, state) = (body.params[0], &body.params[1..]);
-        let captures = body.captures();
+        let (captures, site) = (body.captures(), inst.site);
+        let mark = |this: &mut Self, turn: &[Value]| {
+            if this.frame.sizes.frame.is_some()
+                && ebbtide_kernels::is_sub_stepping(inst, this.tables)
+            {
+                this.emit(Kind::Fields(FieldWork::SubStep.into()), turn, &[], site);
+            }
+        };
+        mark(self, &[]);
         self.discard(&captures, inst.site);
         self.assign(state, &inst.outs, inst.site);
         let end = self.here();
@@ -275,6 +283,7 @@ impl Lowering<'_> {
         self.read(&[index]);
         self.assign(&body.results, &body.params, inst.site);
         self.insts(body);
+        mark(self, &[index]);
         self.discard(state, inst.site);
         let counter = self.frame.new_slot(Array::default()) as usize;
         let turn = Kind::Turn { most, counter, skip: self.here() - end };

@@ -10,7 +10,7 @@ mod placement;
 mod sizes;
 mod timeline;
 
-pub use fields::{FieldWork, check_fields, lower_on_fields};
+pub use fields::{FieldWork, SWEEP_TURNS, check_fields, lower_on_fields};
 pub use lower::peak_bytes;
 pub use placement::part_in;
 pub use sizes::{Sizes, grid_cells};

@@ -1,7 +1,7 @@
 //! The working memory of a block's tasks, found by laying out the sweeps that it will run.
 
 use super::division::LONG_PERIOD;
-use crate::code::{Kind, Sizes, lower_on_fields};
+use crate::code::{Kind, SWEEP_TURNS, Sizes, lower_on_fields};
 use ebbtide_blocks::{Division, OWN_RING_BYTES, SWEEP_STEPS, Sketch};
 use ebbtide_ir::{Block, Inst, Op, Phase, Sweeps, Tables, Value};
 use ebbtide_kernels::Source;
@@ -83,15 +83,23 @@ impl Walk<'_> {
                 }
             }
             Op::Repeat { most, body, .. } => {
-                let turns = (*most).clamp(1, most_turns);
+                let is_apart = ebbtide_kernels::is_sub_stepping(inst, self.tables);
+                let turns = (*most).clamp(1, if is_apart { SWEEP_TURNS } else { most_turns });
+                if is_apart {
+                    self.end_sweep();
+                }
                 self.hand_on(args.iter().rev().zip(body.params.iter().rev()));
                 for _ in 0..turns {
-                    body.insts.iter().for_each(|inst| self.inst(inst, most_turns / turns));
+                    body.insts.iter().for_each(|inst| self.inst(inst, (most_turns / turns).max(1)));
                     self.hand_on(body.results.iter().rev().zip(body.params.iter().rev()));
                 }
                 self.hand_on(body.results.iter().rev().zip(outs.iter().rev()));
+                if is_apart {
+                    self.end_sweep();
+                }
             }
             _ if outs.iter().all(|&out| self.sizes.layers(self.tables, out).is_none()) => {}
+            Op::EmptyStack | Op::Push | Op::Row => _ = self.numbers.remove(&outs[0]),
             Op::Fused(call) => self.queue(inst, Some(call.kernel)),
             _ => match lower_on_fields(inst, self.tables, self.sizes) {
                 Some(Kind::Fields(work)) if work.dense_bytes() > 0 => self.end_sweep(),

@@ -97,7 +97,6 @@ impl Search<'_> {
             Op::When { .. } => inst.op.blocks().find_map(|way| self.first(way, repeats)),
             Op::Repeat { body, .. } => self.first(body, true),
             _ if !repeats || !self.is_dense(inst) || self.is_copy(inst) => None,
-            Op::Push | Op::Row => Some((inst, "the reverse of an inner loop on fields".into())),
             op => Some((inst, format!("this `{}` of a field", op.name()))),
         })
     }

@@ -22,7 +22,7 @@ use super::engine::{Engine, Failure, Fields};
 use super::shelf::{Rows, Unlabelled};
 use super::{Counters, Stop, Surroundings};
 use crate::Piece;
-use crate::code::{FieldWork, part_in};
+use crate::code::{FieldWork, SWEEP_TURNS, part_in};
 use awaited::Awaited;
 use ebbtide_blocks::{
     Area, Block, Cells, DivisionId, Fault, Field, Milestone, Operand, Peers, Receipt, Tuning,
@@ -152,6 +152,18 @@ impl OnBlock {
                 engine.count_kinks(field(first()));
                 return Ok(Vec::new());
             }
+            FieldWork::SubStep => {
+                if args.next().is_none_or(|turn| (turn[0] as u64).is_multiple_of(SWEEP_TURNS)) {
+                    engine.end_batch();
+                }
+                return Ok(Vec::new());
+            }
+            FieldWork::EmptyStack => Array::holding(Vec::<Array>::new()),
+            FieldWork::Push => {
+                let (rows, _, row) = (stack(first()), first(), first());
+                Array::holding([rows, std::slice::from_ref(row)].concat())
+            }
+            FieldWork::Row => stack(first())[first()[0] as usize].clone(),
             FieldWork::Columns { work, .. } => {
                 let own = args.map(|arg| match arg.held::<Field>() {
                     Some(field) => engine.store(field).map(|stored| stored.dense(Cells::Computed)),
@@ -349,6 +361,10 @@ impl Fields for OnBlock {
         self.keep_up();
         Ok(fields.into_iter().map(Array::holding).collect())
     }
+}
+
+fn stack(array: &Array) -> &[Array] {
+    array.held::<Vec<Array>>().expect("its type is that of a stack of fields")
 }
 
 fn traced_or(traced: Option<&Array>, fixed: &Arc<[usize]>) -> Arc<[usize]> {

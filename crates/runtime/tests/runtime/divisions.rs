@@ -20,7 +20,7 @@ impl Case {
     }
 
     /// With so little memory that steps are repeated.
-    fn lean(&self, machines: &Machines) -> PlannedJob {
+    pub(crate) fn lean(&self, machines: &Machines) -> PlannedJob {
         let mut job = self.divided(machines, None).unwrap();
         while job.plan.snapshots > 5 {
             job = self.divided(machines, Some(job.plan.rank_bytes * 99 / 100)).unwrap();

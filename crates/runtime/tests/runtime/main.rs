@@ -24,6 +24,7 @@ mod resumed_blocks;
 mod schedules;
 mod shelves;
 mod slides;
+mod sub_steps;
 mod sums;
 mod windows;
 
