@@ -182,6 +182,8 @@ pub struct EpochStatus {
     pub spent: Spent,
     /// For how long the cores of its busiest machine have worked.
     pub busiest_s: f64,
+    /// By seat.
+    pub efforts: Vec<ebbtide_protocol::Effort>,
 }
 
 impl EpochStatus {

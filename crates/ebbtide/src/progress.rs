@@ -1,7 +1,7 @@
 //! How far a job has come, and how long the rest will take.
 
 use crate::JobId;
-use ebbtide_protocol::{Kind, Names, Searching, Stage, Status, Times};
+use ebbtide_protocol::{Effort, Kind, Names, Searching, Stage, Status, Times};
 use serde::Serialize;
 use std::fmt;
 use std::time::Instant;
@@ -23,6 +23,8 @@ pub struct Progress {
     pub machines: usize,
     /// The addresses of the nodes that run it now, its lead first.
     pub nodes: Vec<String>,
+    /// One for each of those, once its steps have begun.
+    pub efforts: Vec<Effort>,
     pub recoveries: u32,
     /// The step counts at the newest committed checkpoint.
     pub checkpoint: Option<ebbtide_runtime::Progress>,
@@ -79,6 +81,7 @@ impl From<&Status> for Progress {
             seconds_left: None,
             machines: status.machines,
             nodes: status.nodes.clone(),
+            efforts: status.efforts.clone(),
             recoveries: status.recoveries,
             checkpoint: status.checkpoint,
             resumed_from: status.resumed_from,

@@ -39,7 +39,7 @@ export function job(id, refresh) {
     draw(history, { now }) {
       const { status } = history;
       const saved = status.stage === "Saved";
-      show(body, title(status, maps), facts(history, now), sweeps(history), time(history, now), attempts(history, now));
+      show(body, title(status, maps), facts(history, now), sweeps(history), time(history, now), machines(status), attempts(history, now));
       maps.of(saved ? status.job : null, ...(RESULTS[status.kind] ?? []));
     },
   };
@@ -150,6 +150,20 @@ function effort(spent) {
   const busy = Math.min(100, Math.round((100 * spent.busy_s) / (spent.threads * (spent.forward_s + spent.reverse_s))));
   const split = `${busy}% of the time in ranks, and ${100 - busy}% waiting for messages`;
   return h("p.faint", `During the sweeps, ${counted(spent.threads, "thread")} spent ${split}.`);
+}
+
+function machines({ nodes, efforts }) {
+  if (efforts.length < 2) return null;
+  return card(
+    "Machines",
+    table(
+      efforts.map((effort, seat) => ({ ...effort, node: nodes[seat] })),
+      ["Address", "", ({ node }) => node],
+      ["Share", ".number", ({ share }) => percent(share)],
+      ["Computing", ".number", ({ computing_s }) => duration(computing_s)],
+      ["Waiting", ".number", ({ waiting_s }) => duration(waiting_s)],
+    ),
+  );
 }
 
 function attempts({ status, attempts }, now) {

@@ -32,7 +32,7 @@ use crate::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Command, Member, Report, Seat, Setback};
 use ebbtide_controller::{Allocation, EpochStatus};
-use ebbtide_protocol::{Error, PROCESS_BYTES, Profile, Result, Spent, Stage};
+use ebbtide_protocol::{Effort, Error, PROCESS_BYTES, Profile, Result, Spent, Stage};
 use ebbtide_store::{Blob, Group};
 use ebbtide_worker::{Merging, Order, Planned, RunConfig};
 use futures::future::FutureExt;
@@ -91,6 +91,7 @@ impl Node {
             note: None,
             spent: Spent::default(),
             busiest_s: 0.0,
+            efforts: Vec::new(),
         };
         if worker_group.epoch_status.lock().unwrap().replace(status).is_some() {
             return;
@@ -306,6 +307,7 @@ impl Lead {
         if self.spans_machines() {
             self.timesheet.lock().unwrap().note(&seat_statuses);
         }
+        let shares = self.timesheet.lock().unwrap().shares(&seat_statuses);
         if let Some(progress) =
             slowest(seat_statuses.iter().filter_map(|seat_status| seat_status.progress))
         {
@@ -315,6 +317,12 @@ impl Lead {
                 let each = seat_statuses.iter().zip(&self.allocation.seats);
                 let of_core = each.map(|(status, seat)| status.busy_s / seat.share.cores as f64);
                 status.busiest_s = of_core.fold(0.0, f64::max);
+                let sweeps_s = status.spent.forward_s + status.spent.reverse_s;
+                let effort = |(seat, (share, threads)): (&SeatStatus, (f64, usize))| {
+                    let computing_s = seat.busy_s / threads.max(1) as f64;
+                    Effort { share, computing_s, waiting_s: (sweeps_s - computing_s).max(0.0) }
+                };
+                status.efforts = seat_statuses.iter().zip(shares).map(effort).collect();
                 // Ranks that resume have none until they have read their checkpoint.
                 if progress.fraction > 0.0 {
                     status.progress = progress;

@@ -94,8 +94,9 @@ pub struct SeatStatus {
     pub phase: usize,
     /// The time that all its ranks have been running for.
     pub busy_s: f64,
-    /// The planner's nanoseconds for all that they have run, unless they are blocks.
+    /// These two are as in a [`Pulse`].
     pub work: u64,
+    pub cells: u64,
     pub sent_bytes: u64,
     /// The longest that any of its workers has been kept from running.
     pub frozen_s: f64,
@@ -288,6 +289,7 @@ impl WorkerGroup {
             busy_s: progress.map(|progress| progress.busy_s).sum(),
             work: state.pulses.iter().map(|pulse| pulse.work).sum(),
             sent_bytes: state.pulses.iter().map(|pulse| pulse.sent_bytes).sum(),
+            cells: state.pulses.iter().map(|pulse| pulse.cells).sum(),
             frozen_s: state.pulses.iter().map(|pulse| pulse.frozen_s).fold(0.0, f64::max),
             due: state.is_spawned && state.pulses.iter().all(|pulse| pulse.due),
             done: state.is_done(),

@@ -420,6 +420,9 @@ pub struct Status {
     pub machines: usize,
     /// The addresses of the nodes that run it now, its lead first.
     pub nodes: Vec<String>,
+    /// One for each of those, once its steps have begun.
+    #[serde(default)]
+    pub efforts: Vec<Effort>,
     /// How often it has started again after an interruption.
     pub recoveries: u32,
     /// Where the newest committed checkpoint stands.
@@ -457,6 +460,16 @@ pub struct Status {
     pub search: Option<Searching>,
 }
 
+/// What one machine has done since its job last started.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Effort {
+    /// Its part of a step's work just now, from 0 to 1. On blocks that is its part of the cells.
+    pub share: f64,
+    /// These two are the mean of its threads.
+    pub computing_s: f64,
+    pub waiting_s: f64,
+}
+
 impl Status {
     /// For a client's watcher, while the job's inputs are on their way.
     pub fn unsent(spec: &Spec, note: String) -> Self {
@@ -467,6 +480,7 @@ impl Status {
             steps: 0,
             machines: 0,
             nodes: Vec::new(),
+            efforts: Vec::new(),
             recoveries: 0,
             checkpoint: None,
             resumed_from: None,

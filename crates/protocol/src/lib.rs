@@ -31,7 +31,7 @@ pub use ebbtide_store::Backlog;
 pub use error::{At, Error, Result, abridge, abridge_failure};
 pub use history::{Attempt, Reached, Spent};
 pub use job::{
-    InputSpec, JobId, Layout, Names, Spec, Stage, Status, Streamed, Times, Upload, Vectors,
+    Effort, InputSpec, JobId, Layout, Names, Spec, Stage, Status, Streamed, Times, Upload, Vectors,
 };
 pub use kind::Kind;
 pub use machine::{Capacity, Drain, Machine};

@@ -330,15 +330,14 @@ impl Worker {
 
     /// Tells the planner's nanoseconds for all that the plain ranks have run. Data may choose their
     /// branches and end their loops, so no plan knows that. A block counts cells, which its cuts decide.
-    pub fn work_meter(&self) -> impl Fn() -> u64 + use<> {
+    /// It also tells the present [`cells`](Self::cells).
+    pub fn work_meter(&self) -> impl Fn() -> [u64; 2] + use<> {
         let around = Arc::downgrade(&self.around);
         move || {
-            around
-                .upgrade()
-                .iter()
-                .flat_map(|it| &it.counters)
-                .map(|it| it.work.load(Relaxed))
-                .sum()
+            let around = around.upgrade();
+            let counters = || around.iter().flat_map(|it| &it.counters);
+            let work = counters().map(|it| it.work.load(Relaxed)).sum();
+            [work, counters().map(|it| it.cells.load(Relaxed)).sum()]
         }
     }
 

@@ -10,6 +10,8 @@ use ebbtide_runtime::{MachineShare, Machines, Options, PlannedJob, Size, Summary
 const ALIKE: f64 = 1.1;
 /// A machine that is so many times as slow as most is left, which costs at most a factor of two.
 pub const SLOWNESS: f64 = 3.0;
+/// The part of a usual machine's cells that any starts with, where cuts slide.
+const LEAST_SHARE: f64 = 0.5;
 
 /// Compiling comes before any plan, so this goes by the size of the stored program alone.
 pub fn check_room_to_compile(program_bytes: u64, machine_bytes: u64) -> Result<()> {
@@ -101,6 +103,17 @@ impl Room {
             }
             other => other,
         })
+    }
+
+    /// A plan for blocks whose cuts slide, if there is one. A machine that was slow in an earlier job
+    /// is likely to have recovered, and if not, it soon loses its cells. So each starts with enough
+    /// to grow back from. See `journal/sliding-cuts.md`.
+    pub(super) fn fit_all(&self, summary: &Summary, speeds: &[f64]) -> Option<PlannedJob> {
+        let least = usual_speed(speeds) * LEAST_SHARE;
+        speeds.iter().any(|&speed| speed < least).then_some(())?;
+        let speeds = Vec::from_iter(speeds.iter().map(|speed| speed.max(least)));
+        let job = self.fit_by_speeds(summary, &speeds, true).ok();
+        job.filter(|job| job.plan.division.as_ref().is_some_and(|division| division.may_slide()))
     }
 
     pub(super) fn deal_evenly(&self, job: &PlannedJob) -> Result<Vec<Vec<u32>>> {

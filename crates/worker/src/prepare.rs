@@ -52,10 +52,11 @@ pub fn screen(summary: &[u8], room: Room) -> Result<()> {
 }
 
 pub fn plan(planning: Planning) -> Result<Planned> {
-    let Planning { summary, room, earlier, speeds, may_drift } = planning;
+    let Planning { summary, room, earlier, speeds, may_drift, shuns_slow } = planning;
     let (summary, readers): (Summary, Readers) = wire::decode(&summary)?;
-    let (job, Room { layout, seats, .. }) =
-        (room.fit_by_speeds(&summary, &speeds, may_drift)?, &room);
+    let with_all = (may_drift && !shuns_slow).then(|| room.fit_all(&summary, &speeds)).flatten();
+    let job = with_all.map_or_else(|| room.fit_by_speeds(&summary, &speeds, may_drift), Ok)?;
+    let Room { layout, seats, .. } = &room;
     let (dealer, is_plain) = (Dealer::new(readers, &job, layout, seats), job.plan.block.is_none());
     let earlier = earlier.filter(|deal| is_plain && fits(deal, &job, seats));
     let (mut workers, follows_speeds) = match earlier {

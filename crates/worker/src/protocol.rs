@@ -118,10 +118,12 @@ pub struct Pulse {
     pub phase: usize,
     /// What its ranks have needed of the disk for their rows and messages.
     pub disk_bytes: u64,
-    /// The planner's nanoseconds for all that its plain ranks have run.
+    /// The planner's nanoseconds for all that its plain ranks have run. A block counts cells.
     pub work: u64,
     /// To other workers.
     pub sent_bytes: u64,
+    /// Those that a block now computes for a step.
+    pub cells: u64,
 }
 
 /// A piece of a rank's part of a stored checkpoint. Those after its last are empty.
@@ -180,6 +182,8 @@ pub struct Planning {
     pub speeds: Vec<f64>,
     /// As in [`Machines`](ebbtide_runtime::Machines).
     pub may_drift: bool,
+    /// Whether this very job has found some of them too slow to keep.
+    pub shuns_slow: bool,
 }
 
 /// Where a job's ranks have been.

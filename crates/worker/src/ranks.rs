@@ -136,7 +136,7 @@ pub(super) fn run(
     ranks.exchange().disturb(Disturbance { delays, arrival_order: false });
     network.start(receiver.clone());
     let (finished, holder) = (&AtomicBool::new(false), saver.holder.clone());
-    let (phase, work) = (saver.phase_finder(), ranks.work_meter());
+    let (phase, meter) = (saver.phase_finder(), ranks.work_meter());
     // The saver never returns, so the network stays up for the workers that are not done.
     std::thread::scope(|scope| {
         scope.spawn(move || {
@@ -149,12 +149,14 @@ pub(super) fn run(
             }
         });
         let mut ending = ranks.run(|progress| {
+            let [work, cells] = meter();
             *link.pulse.lock().unwrap() = Pulse {
                 progress,
                 due: checkpoints.is_due(),
                 frozen_s: 0.0,
                 phase: phase(),
-                work: work(),
+                work,
+                cells,
                 sent_bytes: network.sent_bytes(),
                 disk_bytes: disk.appended_bytes(),
             };

@@ -3,7 +3,7 @@
 use crate::faults::Storm;
 use crate::users::{Plan, User, Work, work_of};
 use crate::worker::REPEAT_S;
-use crate::world::{now, tell};
+use crate::world::{machine_at, now, tell};
 use crate::{blocks, chance};
 use ebbtide_model::{Arrays, Index, add_own_misfit, input, time_loop, trace};
 use ebbtide_protocol::timeouts::SPEED_KEPT;
@@ -44,6 +44,29 @@ pub fn a_slow_machine_costs_one_move_and_the_next_job_none() {
     let [_, healed] = [(); 2].map(|()| lab.run(|_, _| {}));
     assert!(healed.moves == 0 && healed.wait_s < 1.03 * usual.wait_s);
     assert_eq!(lab.storm.world.network.shared().workers.preparations, 1);
+}
+
+/// The rating that it is left with costs the next job no machine, and the status shows who has what.
+pub fn a_machine_that_has_crawled_gets_cells_again() {
+    let (mut lab, victim) = (Lab::new(), chance::below(MACHINES));
+    lab.storm.world.network.shared().workers.speeds[victim] = 0.2;
+    let mut efforts = Vec::new();
+    let mut note = |status: &Status| {
+        if (0.05..0.5).contains(&status.progress.fraction) && status.efforts.len() == MACHINES {
+            let seat = status.nodes.iter().position(|node| machine_at(node) == victim);
+            assert!((status.efforts.iter().map(|it| it.share).sum::<f64>() - 1.0).abs() < 1e-9);
+            efforts.push(status.efforts[seat.unwrap()]);
+        }
+    };
+    lab.run(|_, status| note(status));
+    lab.slow_down(None);
+    assert_eq!(lab.run(|_, status| note(status)).moves, 0);
+    let healed = efforts[efforts.len() - 1];
+    assert!(efforts.iter().any(|it| it.share < 0.12));
+    assert!(
+        healed.share > 0.15 && healed.computing_s > 0.0 && healed.waiting_s > 0.0,
+        "{healed:?}"
+    );
 }
 
 fn a_machine_that_crawls_gets_no_ranks_until_its_rating_lapses() {

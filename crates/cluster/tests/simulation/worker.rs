@@ -416,7 +416,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             let sending_s = narrow.map_or(0.0, |(_, rate)| sent / rate as f64);
             owed_s += worked_s.max(sending_s * threads as f64);
             pulse.sent_bytes += sent as u64;
-            (pulse.phase, pulse.work) = (phase(), work());
+            (pulse.phase, [pulse.work, pulse.cells]) = (phase(), work());
             pulse.progress = Progress { busy_s: before.busy_s + worked_s, ..now };
         }
         if let Some(finished) = ranks.take_if(|ranks| ranks.is_finished()) {

@@ -51,6 +51,7 @@ fn watch(experience: &mut Experience, machines: usize, truth: Corrections) {
         progress: Progress { fraction: 0.75, ..Progress::default() },
         steps: 0,
         note: None,
+        efforts: Vec::new(),
         spent: Spent { forward_s: 0.75 * seconds(machines, truth), ..Spent::default() },
         busiest_s: 0.75 * seconds(machines, Corrections { network: 0.0, ..truth }),
     };

@@ -179,9 +179,9 @@ impl Lab {
     }
 
     fn decide(&mut self) {
-        let (progress, steps, note, spent, busiest_s) = Default::default();
+        let (progress, steps, note, spent, busiest_s, efforts) = Default::default();
         let running =
-            EpochStatus { stage: Stage::Running, progress, steps, note, spent, busiest_s };
+            EpochStatus { stage: Stage::Running, progress, steps, note, spent, busiest_s, efforts };
         for member in self.ledger.up() {
             self.soft_state.hear(&Beat {
                 is_sure: true,

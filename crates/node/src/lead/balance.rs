@@ -131,7 +131,7 @@ impl Lead {
         speeds: &[f64],
     ) -> Result<Option<PreparedJob>, EpochError> {
         let Some(dealer) = ready.planned.dealer.clone() else {
-            let planned = self.plan(&ready.compiled, None, speeds.into());
+            let planned = self.plan(&ready.compiled, None, speeds.into(), true);
             return Ok(Some(PreparedJob { planned: planned.await?.into(), ..ready.clone() }));
         };
         let order = Order::Deal(Dealing { dealer, machines: shares(&self.room().seats, speeds) });

@@ -106,7 +106,8 @@ impl Lead {
         let kernels = try_join_all(BTreeSet::from_iter(widths).into_iter().map(build));
         // A refusal ends the wait for the kernels, and says more than their failure would.
         let planned = async {
-            match self.plan(&compiled, earlier, self.rated_speeds()).await {
+            let shuns_slow = self.allocation.count(Cause::Redealt) > 0;
+            match self.plan(&compiled, earlier, self.rated_speeds(), shuns_slow).await {
                 Err(failure) => Err(self.unless_it_may_fit(&compiled, failure).await),
                 planned => planned,
             }
@@ -126,9 +127,11 @@ impl Lead {
         job: &Compiled,
         earlier: Option<Deal>,
         speeds: Vec<f64>,
+        shuns_slow: bool,
     ) -> Result<Planned, EpochError> {
         let (room, may_drift) = (self.room(), self.spans_machines());
-        let planning = Planning { summary: job.summary.clone(), room, earlier, speeds, may_drift };
+        let planning =
+            Planning { summary: job.summary.clone(), room, earlier, speeds, may_drift, shuns_slow };
         match self.node.start_worker(Order::Plan(planning))?.answer().await? {
             Event::Planned(planned) => Ok(planned),
             _ => Err(EpochError::out_of_turn()),

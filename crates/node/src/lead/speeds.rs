@@ -54,6 +54,8 @@ pub struct Timesheet {
     /// By phase and seat, the work that the whole job would have if it were all like that phase.
     work: Vec<Vec<f64>>,
     are_blocks: bool,
+    /// By seat, its planned work and its threads.
+    seats: Vec<(f64, usize)>,
     /// The time loop of which all the readings are.
     phase: usize,
     /// Of the seats that have ranks.
@@ -79,6 +81,11 @@ pub struct Stretch {
 impl Timesheet {
     pub fn expect(&mut self, planned: &Planned) {
         self.are_blocks = planned.dealer.is_none();
+        self.seats = vec![(0.0, 0); self.rated.len()];
+        for portion in &planned.workers {
+            let (work, threads) = &mut self.seats[portion.seat];
+            (*work, *threads) = (*work + portion.work, *threads + portion.threads);
+        }
         let all: f64 = planned.workers.iter().map(|portion| portion.work).sum();
         let scaled = |phase| {
             let work = planned.work_in(phase..=phase, self.rated.len());
@@ -86,6 +93,17 @@ impl Timesheet {
             work.iter().map(|own| own * scale).collect()
         };
         self.work = (0..planned.phase_work.first().map_or(0, Vec::len)).map(scaled).collect();
+    }
+
+    /// By seat, its part of a step's work just now, and its threads.
+    pub fn shares(&self, statuses: &[SeatStatus]) -> Vec<(f64, usize)> {
+        let has_cells = statuses.iter().any(|status| status.cells > 0);
+        let own = |(status, &(work, threads)): (&SeatStatus, &(f64, usize))| {
+            (if has_cells { status.cells as f64 } else { work }, threads)
+        };
+        let each = statuses.iter().zip(&self.seats).map(own);
+        let all = each.clone().map(|(work, _)| work).sum::<f64>().max(f64::MIN_POSITIVE);
+        each.map(|(work, threads)| (work / all, threads)).collect()
     }
 
     /// Takes a reading if one is due, and all have ended a step since the last.

@@ -112,8 +112,13 @@ impl Forecast {
 
     pub fn network_s(&self, machines: usize, round_trip: Duration) -> f64 {
         let Some(halvings) = (machines - 1).checked_ilog2() else { return 0.0 };
-        let bytes = self.sent_bytes.get(halvings as usize).or(self.sent_bytes.last());
-        let trips = self.crossings / 2.0 + bytes.unwrap_or(&0.0) / BYTES_A_ROUND_TRIP;
+        let at = |nth: u32| {
+            *self.sent_bytes.get(nth as usize).or(self.sent_bytes.last()).unwrap_or(&0.0)
+        };
+        // Between two powers of two, or the fewest would seem to have the short borders of the most.
+        let part = (machines as f64).log2() - f64::from(halvings);
+        let bytes = part * at(halvings) + (1.0 - part) * at(halvings.saturating_sub(1));
+        let trips = self.crossings / 2.0 + bytes / BYTES_A_ROUND_TRIP;
         let straggling = 1.0 + STRAGGLING * (machines as f64 / 2.0).log2();
         (ROUND_TRIPS_OUTSIDE + trips * straggling) * round_trip.as_secs_f64()
     }

@@ -25,7 +25,9 @@ pub fn submit(job: &JobArgs, is_forward: bool) -> Result<()> {
 pub fn status(id: Option<JobId>, asking: &Asking) -> Result<()> {
     let client = connect(asking)?;
     if let Some(id) = id {
-        return print_progress(asking, &client.status(id)?);
+        let progress = client.status(id)?;
+        let text = Vec::from_iter(once(line(&progress)).chain(efforts(&progress))).join("\n");
+        return print(asking.json, text, json!(progress));
     }
     let jobs = client.jobs()?;
     let text = if jobs.is_empty() { "no jobs".to_owned() } else { table(&jobs) };
@@ -113,10 +115,24 @@ fn table(jobs: &[Progress]) -> String {
     };
     let headings =
         ["job", "user", "submitted", "model", "inputs", "ranks", "series", "misfit", "stage"];
-    let rows = Vec::from_iter(once(headings.map(String::from)).chain(jobs.iter().map(row)));
-    let widths: [usize; 9] =
+    aligned(headings, jobs.iter().map(row))
+}
+
+/// The machine that waits least is the one that holds the others up.
+fn efforts(job: &Progress) -> Option<String> {
+    let rows = job.nodes.iter().zip(&job.efforts).map(|(node, effort)| {
+        let [computing, waiting] =
+            [effort.computing_s, effort.waiting_s].map(|s| format!("{s:.1} s"));
+        [printable_line(node), format!("{:.1}%", 100.0 * effort.share), computing, waiting]
+    });
+    (job.efforts.len() > 1).then(|| aligned(["machine", "share", "computing", "waiting"], rows))
+}
+
+fn aligned<const N: usize>(headings: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    let rows = Vec::from_iter(once(headings.map(String::from)).chain(rows));
+    let widths: [usize; N] =
         array::from_fn(|i| rows.iter().map(|row| row[i].chars().count()).max().unwrap_or(0));
-    let line = |row: &[String; 9]| {
+    let line = |row: &[String; N]| {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         String::from_iter(cells).trim_end().to_owned()
     };
