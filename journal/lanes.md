@@ -59,8 +59,7 @@ is only one more node of its pattern, which the runtime queues after `begin_step
 ## What comes on top
 
 - **The log holds a ring round the box.** Its entries go by step and area, so that they serve any period and any patches.
-- **A state carries its own division.** A field has its layout, and a batch that reads one of another layout first fetches it: the wanted area, less what it has, from those who owned that then. Halos,
-  moves and old snapshots are that one operation. Cuts follow speeds in the first pass, and the reverse pass retraces them, so that repeats find their log.
+- **A state carries its own division,** so that a move is one more exchange. That is built, and has [its own page](sliding-cuts.md).
 - **Sums and checkpoints** hold up no step that does not need them. That is built, and has [its own page](sums.md).
 - **Each machine's own schedule** would gain nothing, since [snapshots on disk](snapshots-on-disk.md) leave one repeat of each step.
 - **A loss that keeps the survivors' work.** Buffers can lie in memory files, named by step and area. With halos logged by their senders too, the lost area is a new division's fetch.
@@ -112,15 +111,3 @@ The last two rows are of a variant that halved a sweep's steps only if a batch h
 4. **Repeats that need the network** still come last. Ranking them first [lost a little](snapshots-on-disk.md#what-was-not-kept) on busy cores.
 5. **The planner** still sizes rings for sweeps as long as a batch (`planning/rings.rs`), which is too much, and prices blocks as if nothing overlapped.
 6. Labels, rounds and the log still call a batch a sweep.
-
-## A plan for sliding cuts
-
-None of this is built.
-
-1. **A division keeps its tree of cuts, and slides them** by the machines' speeds, with margins counted in a box's cost. Cuts along x stay on groups of eight columns, a robbed machine may get no cells,
-   and no box passes the area for which memory was planned. Bands of rows suit wavefronts, since a box then shares its rows with its left and right neighbours.
-2. **All blocks change division between two batches.** A field gets its own layout. An input of another layout is first fetched into a new buffer, by a local copy and by patches from its old owners, which are
-   jobs like those of `Block::exchange`. Moved copies of fixed fields are cached. A buffer that changes its layout must wait for all its old users. Repeats run in the division of their snapshot, and
-   the adjoint follows, so the log stays valid, though its entries go by a patch's place. `Block::store_at` must then take the field's layout, and a new layout needs new `Borders`.
-   `Fields::held`, `own` and `own_columns` change with time, and inputs must be readable for the new area. Test random moves against the interpreter before there is any balancer.
-3. **Busy times go up with the rounds,** and the first block names cuts for a batch so far ahead that nobody waits. The lead's balancer then starts no epoch on blocks for mere slowness.
