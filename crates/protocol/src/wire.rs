@@ -8,7 +8,7 @@ use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Starts every encoded value. Raise it in a release that changes a type that is sent.
-const FORMAT: u8 = 33;
+const FORMAT: u8 = 34;
 
 /// The engine's build follows it, so that no job runs on a mixture of engines.
 fn header() -> [u8; 5] {

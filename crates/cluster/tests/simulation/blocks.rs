@@ -12,12 +12,13 @@ const SHAPE: [usize; 2] = [64, 12];
 
 thread_local!(pub static ARE_USED: Cell<bool> = const { Cell::new(false) });
 
-pub const SCENES: [(&str, fn()); 5] = [
+pub const SCENES: [(&str, fn()); 6] = [
     ("blocks", || on_blocks(faults::simulate)),
     ("uneven blocks", || on_blocks(speeds::a_slow_machine_costs_one_move_and_the_next_job_none)),
     ("blocks in a squall", || on_blocks(speeds::moves_and_faults_change_no_bit)),
     ("a straggling block", || on_blocks(speeds::a_straggler_is_left_soon_and_once)),
     ("a block that has crawled", || on_blocks(speeds::a_machine_that_has_crawled_gets_cells_again)),
+    ("wandering slowness", || on_blocks(speeds::slowness_that_wanders_starts_no_epoch)),
 ];
 
 fn on_blocks(scene: fn()) {

@@ -123,7 +123,7 @@ fn the_promises_hold_though_witnesses_are_minutes_late() {
 #[test]
 fn the_promises_hold_on_blocks() {
     for ((scene, _), all) in
-        blocks::SCENES.into_iter().zip(["0..100", "0..4", "0..4", "0..24", "0..2"])
+        blocks::SCENES.into_iter().zip(["0..100", "0..4", "0..4", "0..24", "0..2", "0..4"])
     {
         assert_all_pass(scene, seeds(all));
     }

@@ -9,6 +9,7 @@ use ebbtide_model::{Arrays, Index, add_own_misfit, input, time_loop, trace};
 use ebbtide_protocol::timeouts::SPEED_KEPT;
 use ebbtide_protocol::{JobId, Stage, Status};
 use ebbtide_runtime::{Goal, Options, Progress};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,6 +45,21 @@ pub fn a_slow_machine_costs_one_move_and_the_next_job_none() {
     let [_, healed] = [(); 2].map(|()| lab.run(|_, _| {}));
     assert!(healed.moves == 0 && healed.wait_s < 1.03 * usual.wait_s);
     assert_eq!(lab.storm.world.network.shared().workers.preparations, 1);
+}
+
+/// With repeats, so that cuts slide in both passes.
+pub fn slowness_that_wanders_starts_no_epoch() {
+    crate::users::IS_CRAMPED.set(true);
+    let (mut lab, mut shares) = (Lab::new(), BTreeSet::new());
+    lab.storm.world.network.shared().workers.are_caches_sound = true;
+    let run = lab.run(|lab, status| {
+        shares.extend(status.efforts.first().map(|effort| effort.share.to_bits()));
+        let victim = chance::below(MACHINES);
+        let speed = |machine| if machine == victim { 0.4 } else { 1.0 };
+        lab.storm.world.network.shared().workers.speeds = (0..MACHINES).map(speed).collect();
+        lab.storm.pass(chance::millis(20_000..60_000));
+    });
+    assert!(run.moves == 0 && run.repeats > 0 && shares.len() > 2, "{run:?}, {}", shares.len());
 }
 
 /// The rating that it is left with costs the next job no machine, and the status shows who has what.

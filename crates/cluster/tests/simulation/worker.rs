@@ -420,7 +420,11 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             pulse.progress = Progress { busy_s: before.busy_s + worked_s, ..now };
         }
         if let Some(finished) = ranks.take_if(|ranks| ranks.is_finished()) {
-            events.push(saver.holder.ending(finished.finish()));
+            let ending = finished.finish();
+            // The job would start again and hide it, but no fault excuses this.
+            let why = ending.as_ref().err().map(ToString::to_string).unwrap_or_default();
+            assert!(!why.contains("not asked for the same work"), "{why}");
+            events.push(saver.holder.ending(ending));
         }
         if saver.is_busy() {
             saver.work(Duration::ZERO, ranks.is_none(), &mut |event| events.push(event));
