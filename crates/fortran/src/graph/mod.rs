@@ -103,6 +103,7 @@ impl Drop for Array {
 }
 
 type Identity = (u64, Option<DType>);
+type Recipe = (Op, SmallVec<[Identity; 3]>);
 const UNBOUNDED: (f64, f64) = (f64::NEG_INFINITY, f64::INFINITY);
 
 impl From<bool> for Node {
@@ -224,7 +225,7 @@ pub struct Graph {
     pub site: RefCell<Site>,
     last_id: Cell<u64>,
     lanes: Cell<u32>,
-    made: RefCell<FxHashMap<(Op, SmallVec<[Identity; 3]>), Node>>,
+    made: RefCell<FxHashMap<Recipe, Node>>,
     /// The known arrays that traced nodes use, by a hash of their contents.
     constants: RefCell<FxHashMap<u64, Node>>,
     masks: RefCell<masks::Table>,

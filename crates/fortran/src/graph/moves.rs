@@ -281,6 +281,21 @@ impl Graph {
         self.known(cells, base.dtype(), data)
     }
 
+    /// Of a known node, the sums of the elements that come before each along an axis.
+    pub fn sums_before(&self, node: &Node, axis: Axis) -> Node {
+        let axes = Axes::from_iter(
+            node.axes().iter().filter(|each| **each != axis).copied().chain([axis]),
+        );
+        let sums = |run: &[f64]| {
+            Vec::from_iter(run.iter().scan(0.0, |sum, x| Some(std::mem::replace(sum, *sum + x))))
+        };
+        self.known(
+            &axes,
+            node.dtype(),
+            self.spread(node, &axes).chunks(axis.len).flat_map(sums).collect(),
+        )
+    }
+
     /// Over axes that are not empty, whether or not the node has them.
     pub fn reduce(&self, kind: Reduction, node: &Node, over: &[Axis]) -> Node {
         self.reduce_rounding(kind, node, over, |x| x)

@@ -42,7 +42,11 @@ impl Record<'_> {
             self.writes().all(|write| follows(&write)),
         ) {
             (false, true) => true,
-            (true, true) => !needs_order || self.turns_keep_order() == Some(true),
+            (true, true) => {
+                !needs_order
+                    || self.fills_with_one_number()
+                    || self.turns_keep_order() == Some(true)
+            }
             (true, false) => false,
             (false, false) => {
                 let is_scratch = self.turns_write_before_they_read() == Some(true);
@@ -58,6 +62,11 @@ impl Record<'_> {
         self.accesses.iter().copied().filter(|access| access.touch != Touch::Read)
     }
 
+    fn fills_with_one_number(&self) -> bool {
+        matches!(self.accesses[0].touch, Touch::Write(Some(_)))
+            && self.accesses.iter().all(|access| access.touch == self.accesses[0].touch)
+    }
+
     fn is_alike_in(&self, dimension: usize) -> bool {
         self.accesses.iter().all(|access| access.key[dimension] == self.accesses[0].key[dimension])
     }
@@ -67,15 +76,26 @@ impl Record<'_> {
     }
 
     /// Each element that a key may touch, by these dimensions alone, with the first and the last turn
-    /// that may touch it.
-    fn cells(&self, key: &Key, dimensions: &[usize]) -> Option<Vec<(usize, [usize; 2])>> {
+    /// that may touch it, wherever the mask may hold.
+    fn cells(
+        &self,
+        key: &Key,
+        dimensions: &[usize],
+        mask: Mask,
+    ) -> Option<Vec<(usize, [usize; 2])>> {
         let (graph, shape, lane) = (self.graph, &self.store.shape, self.lane.axis);
         let part = |&at: &usize| {
             if key[at].is_traced() { Part::all(Axis::cell(at, shape[at])) } else { key[at].clone() }
         };
         let parts = Vec::from_iter(dimensions.iter().map(part));
         let axes = Some(axes_of(&parts)).filter(|axes| size_of(axes) <= MOST_CELLS)?;
-        let mut cells = vec![Some(0); size_of(&axes)];
+        let possible = graph.possible(mask);
+        let others =
+            Vec::from_iter(possible.axes().iter().filter(|axis| !axes.contains(axis)).copied());
+        let possible = graph.reduce(Reduction::Max, &possible, &others);
+        let mut cells = Vec::from_iter(
+            graph.spread(&possible, &axes).iter().map(|&is_on| (is_on != 0.0).then_some(0)),
+        );
         graph.spend(cells.len() / 16);
         for (part, &at) in parts.iter().zip(dimensions) {
             for (cell, &index) in cells.iter_mut().zip(&*graph.spread(&part.node(graph), &axes)) {
@@ -112,7 +132,7 @@ impl Record<'_> {
         let mut latest = FxHashMap::<usize, (usize, usize)>::default();
         for access in self.accesses {
             let (cells, is_write) =
-                (self.cells(&access.key, &dimensions)?, access.touch != Touch::Read);
+                (self.cells(&access.key, &dimensions, access.mask)?, access.touch != Touch::Read);
             for &(cell, [first, last]) in &cells {
                 let (read, written) = latest.entry(cell).or_default();
                 if *written > first || is_write && *read > first {
@@ -155,12 +175,14 @@ impl Record<'_> {
             graph.spend(by_key.len() / 8);
             let earlier = by_key.iter().position(|(each, _)| *each == key);
             let defined = earlier.map_or(Mask::NEVER, |at| by_key[at].1);
-            if (access.touch != Touch::Write || is_traced) && !graph.covers(defined, access.mask) {
+            if (!matches!(access.touch, Touch::Write(_)) || is_traced)
+                && !graph.covers(defined, access.mask)
+            {
                 let is_exposed = |cell: &usize| {
                     !graph.covers(by_cell.get(cell).copied().unwrap_or(Mask::NEVER), access.mask)
                 };
                 exposed.extend(
-                    self.cells(key, &dimensions)?
+                    self.cells(key, &dimensions, Mask::ALWAYS)?
                         .into_iter()
                         .map(|(cell, _)| cell)
                         .filter(is_exposed),
@@ -175,7 +197,7 @@ impl Record<'_> {
                 None => by_key.push((key, defined)),
             }
             let sure = graph.for_all(defined, &|axis| self.is_inner(axis));
-            for (cell, _) in self.cells(key, &dimensions)? {
+            for (cell, _) in self.cells(key, &dimensions, Mask::ALWAYS)? {
                 let mask = by_cell.entry(cell).or_insert(Mask::NEVER);
                 *mask = graph.or(*mask, sure);
             }

@@ -69,13 +69,14 @@ pub enum Held {
     /// For a string, that it is not known.
     Nothing,
     Text(Text),
-    Target(View),
+    Target(Rc<View>),
 }
 
 #[derive(Clone, PartialEq)]
 pub enum Touch {
     Read,
-    Write,
+    /// With the bits of its value, if that is one known number.
+    Write(Option<u64>),
     /// A read and a write, which stand for all the turns of these lanes.
     Reduce(Reduction, Axes),
 }
@@ -234,7 +235,7 @@ impl Memory {
         if !self.is_apart.get() {
             store.written.set(self.tick());
         }
-        self.change(store, key, value, mask, Touch::Write);
+        self.change(store, key, value, mask, Touch::Write(value.number().map(f64::to_bits)));
     }
 
     fn change(&self, store: &Rc<Store>, key: &[Part], value: &Node, mask: Mask, touch: Touch) {

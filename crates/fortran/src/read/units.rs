@@ -133,9 +133,10 @@ impl Reader<'_> {
                     } else {
                         vec![group]
                     };
-                    let block = (group.kind() == "variable_group")
-                        .then(|| self.word(members.remove(0)))
-                        .unwrap_or_default();
+                    let block = match group.kind() {
+                        "variable_group" => self.word(members.remove(0)),
+                        _ => Name::default(),
+                    };
                     for member in members {
                         let declaration = self.declarator(unit, member)?;
                         declaration.common = Some(block.clone());

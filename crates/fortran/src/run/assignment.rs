@@ -295,7 +295,7 @@ impl Machine {
 
     pub(super) fn point(&self, slot: &View, target: Option<View>) {
         let (table, at) = self.cell(slot);
-        self.memory.hold(table, at, target.map_or(Held::Nothing, Held::Target));
+        self.memory.hold(table, at, target.map(Rc::new).map_or(Held::Nothing, Held::Target));
     }
 
     pub(super) fn slot(&self, path: &Path) -> (View, Rc<Declared>) {

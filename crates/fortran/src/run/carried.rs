@@ -99,11 +99,11 @@ impl Machine {
                 &piece.store,
                 &piece.key,
                 &graph.doubted(&leaf, &exact, &bound),
-                Mask::ALWAYS,
+                self.mask(),
             );
             leaf
         };
-        pieces.iter().zip(self.contents(pieces, Mask::ALWAYS)).map(leaf).collect()
+        pieces.iter().zip(self.contents(pieces, self.mask())).map(leaf).collect()
     }
 
     /// Makes the state that of any turn's start. `is_first` says whether it is the first.
@@ -120,17 +120,9 @@ impl Machine {
         (trial, leaves)
     }
 
-    /// Makes the state that of the loop's end.
-    pub(super) fn end_loop(&self, pieces: &[Piece], takes_a_turn: bool) -> Vec<Node> {
-        let graph = self.graph();
-        self.renew(pieces, &|now, later| {
-            let bound = if takes_a_turn {
-                later.clone()
-            } else {
-                graph.binary(Binary::Max, &graph.shadow(now, true), later)
-            };
-            [graph.reduce(Reduction::Max, &bound, &[Axis::PHASE]), bound]
-        })
+    /// Makes the state that of the loop's end, which has taken a turn wherever the mask holds.
+    pub(super) fn end_loop(&self, pieces: &[Piece]) -> Vec<Node> {
+        self.renew(pieces, &|_, later| [later.clone(), later.clone()])
     }
 
     /// Gives the state, and all that the turns need of what was made before this moment.
@@ -244,7 +236,7 @@ impl Machine {
         };
         let (moment, is_first) = (graph.moment(), graph.leaf(&[], DType::Bool, false));
         let (pieces, mut needs) = self.find_state(moment, &is_first, &turn);
-        let (starts, begins) = (self.contents(&pieces, Mask::ALWAYS), graph.test(entry));
+        let (starts, begins) = (self.contents(&pieces, entry), graph.test(entry));
         let (trial, leaves) = self.begin_turn(&pieces, &is_first);
         let goes_on = turn();
         let (nexts, effects) =
@@ -253,8 +245,7 @@ impl Machine {
         self.assumed.set(outer);
         needs.extend(starts.iter().chain([&begins]).cloned());
 
-        let (ends, axes) =
-            (self.end_loop(&pieces, false), Vec::from_iter(pieces.iter().map(Piece::axes)));
+        let (ends, axes) = (self.end_loop(&pieces), Vec::from_iter(pieces.iter().map(Piece::axes)));
         let slopes = if self.options.means_turns { Slopes::Turns } else { Slopes::Unstated };
         self.memory.add_effect(needs, move |graph| {
             let traced = |goes_on: &Node, state: &[Node]| -> Vec<Traced> {

@@ -78,7 +78,7 @@ impl Machine {
         let is_lasting = declared.is_saved
             || declared.is_parameter
             || matches!(unit.role, Role::Module | Role::Program | Role::BlockData);
-        if !is_lasting && !(unit.saves_all && may_be_saved()) {
+        if !(is_lasting || unit.saves_all && may_be_saved()) {
             return self.declared_view(declared, &scope.birth);
         }
         let key = (Arc::as_ptr(unit), name.clone());

@@ -428,7 +428,7 @@ impl Machine {
         let Type::Slot(_) = view.ty else { return Some(view) };
         let (table, at) = self.cell(&view);
         match self.memory.held(table, at) {
-            Some(Held::Target(target)) => Some(target),
+            Some(Held::Target(target)) => Some(Rc::unwrap_or_clone(target)),
             Some(_) => None,
             None => refuse!(
                 "what `{}` points to, or whether it is allocated, depends on the model's state, the step or an omitted routine. \

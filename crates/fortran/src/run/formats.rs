@@ -194,7 +194,7 @@ impl Cursor {
                 Item::Quoted(string.into_iter().filter(|&c| c != b'\n').collect())
             }
             _ => Some(self.take_while(|c| {
-                !c.is_ascii_whitespace() && !b",/".contains(&c) && !(is_namelist && c == b'!')
+                !(c.is_ascii_whitespace() || b",/".contains(&c) || is_namelist && c == b'!')
             }))
             .filter(|word| !word.is_empty())
             .map_or(Item::Null, Item::Word),

@@ -460,8 +460,10 @@ impl Machine {
                 Failure::Error(format!("`{}` is not in the namelist `{group}`", name.trim()))
             })?;
             let mut view = self.storage(&object);
-            // As in gfortran, values may run on past the element that is named.
-            if let super::calls::Actual::Storage(_, Some(origin)) = self.actual(&object) {
+            // Values may run on past the element that is named. With several dimensions, compilers differ.
+            if let super::calls::Actual::Storage(_, Some(origin)) = self.actual(&object)
+                && origin.0.rank() == 1
+            {
                 view = origin.0.sequence(&self.memory, &origin.1, &[], None);
             }
             self.read_into(&view, &mut |_| {

@@ -294,6 +294,10 @@ impl Machine {
             return false;
         }
         let Err(reason) = self.at_once(turns, turn) else { return true };
+        self.in_order.borrow_mut().truncate(known);
+        if self.at_once_by_guessing(each, turns, turn) {
+            return true;
+        }
         // The loops within it may do better once this one runs in order.
         let mut in_order = self.in_order.borrow_mut();
         in_order.truncate(known);

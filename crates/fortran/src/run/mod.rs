@@ -9,6 +9,7 @@ mod declarations;
 mod expressions;
 mod formats;
 mod given;
+mod indices;
 mod input;
 mod intrinsics;
 mod library;

@@ -20,6 +20,7 @@ pub struct Scope {
 }
 
 #[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are variables, which a box would slow")]
 pub enum Entity {
     Variable(View),
     /// An optional argument that was not given.

@@ -385,10 +385,7 @@ impl Machine {
                 next
             })
         });
-        self.end_loop(&pieces, true)
-            .iter()
-            .zip(last)
-            .for_each(|(leaf, traced)| graph.bind(leaf, traced));
+        self.end_loop(&pieces).iter().zip(last).for_each(|(leaf, traced)| graph.bind(leaf, traced));
         self.load(&flag).numbers().node
     }
 }

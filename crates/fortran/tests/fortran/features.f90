@@ -290,6 +290,18 @@ subroutine case_control(x, y)
     if (root < 0.2d0) exit search
   end do search
   y(26:27) = [root, dble(i)]
+  if (x(3) > -2) then
+    low = 1; ihigh = 64
+    do while (ihigh - low > 1)
+      middle = (low + ihigh) / 2
+      if (x(middle) > x(4)) then
+        ihigh = middle
+      else
+        low = middle
+      end if
+    end do
+    y(28) = x(low)
+  end if
 end
 
 subroutine case_complex(x, y)

@@ -35,7 +35,9 @@ fn unrolled(body: &str) -> Vec<String> {
 #[test]
 fn only_loops_that_carry_something_are_unrolled() {
     let nest = |body: &str| {
-        unrolled(&format!("s = 0; do j = 2, n\ndo i = 2, n\n{body}\nend do; end do; y(1, 1) = s"))
+        unrolled(&format!(
+            "s = 0; m = 0; do j = 2, n\ndo i = 2, n\n{body}\nend do; end do; y(1, 1) = s"
+        ))
     };
     let none: [&str; 0] = [];
     assert_eq!(nest("w(1) = x(i, j); w(2) = x(i - 1, j - 1); y(i, j) = w(1) * w(2)"), none);
@@ -46,6 +48,8 @@ fn only_loops_that_carry_something_are_unrolled() {
     assert_eq!(nest("k = i; if (x(i, j) > 0) k = i - 1; y(i, j) = x(k, j)"), none);
     assert_eq!(nest("y(i, j) = y(i, j) - x(i, j); y(i - 1, j) = y(i - 1, j) + x(i, j)"), none);
     assert_eq!(nest("k = mod(i * j, 7) + 1; y(k, 2) = y(k, 2) + x(i, j)"), none);
+    assert_eq!(nest("if (i > j) cycle; m = m + 1; y(2, m) = x(i, j)"), none);
+    assert_eq!(nest("y(i, j) = 2; if (x(i, j) > 0) y(i - 1, j + 1) = 2"), none);
     assert_eq!(nest("y(i, j) = y(i, j - 1) + x(i, j)"), ["2"]);
     assert_eq!(nest("y(i, j) = y(i - 1, j - 1) + x(i, j)"), ["3"]);
     assert_eq!(nest("y(i, j) = y(i - 1, j) + x(i, j)"), ["3"]);

@@ -201,6 +201,17 @@ impl Writer {
                 self.value(1),
                 self.variable()
             ),
+            27 => format!(
+                "c = c + {}\ny(330 + mod(c, 70)) = {}",
+                self.one_of(&["1", "1", counter, "mod(c, 2)"]),
+                self.value(1)
+            ),
+            28 => format!(
+                "if ({}) {} = {}",
+                self.test(),
+                self.variable(),
+                self.one_of(&["0.5d0", "0.5d0", "0.25d0"])
+            ),
             _ => format!("{} = {}", self.variable(), self.value(2)),
         }
     }

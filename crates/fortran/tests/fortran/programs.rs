@@ -146,3 +146,77 @@ fn mistakes_with_messages_and_steps_are_refused() {
             .contains("no DO at t.f90:1")
     );
 }
+
+#[test]
+fn collectives_communicators_and_datatypes_give_what_mpi_would() {
+    let text = include_str!("collectives.f90");
+    let source = Arc::new(Source::parse("t.f90", text, &Reading::default()).unwrap());
+    let program = Program {
+        at: vec![line_of(text, "call mpi_init")],
+        runs_to_its_end: true,
+        ..Program::default()
+    };
+    let misfit = |ranks, unit| {
+        let hooks = |moment: Moment, variables: &Variables| {
+            match moment {
+                Moment::End => add_misfit(traced(&or_raise(variables.get("unit")))),
+                _ => or_raise(variables.set("unit", &input("x").read().into())),
+            }
+            None
+        };
+        let model = |comm: &Comm| {
+            drop(or_raise(source.run(comm, &Options::default(), &program, Rc::new(hooks))))
+        };
+        run(ranks, &[], &[unit], &model).map(|outcome| outcome.misfit)
+    };
+    assert_eq!([1, 2, 6].map(|ranks| misfit(ranks, 1.0).unwrap()), [42.0; 3]);
+    assert!(misfit(2, 2.0).unwrap_err().contains("t.f90:16"));
+}
+
+#[test]
+fn text_files_are_read_as_gfortran_reads_them() {
+    if !has_gfortran() {
+        return;
+    }
+    let text = "
+        real(8) :: y(40), table(2, 3); character(len=12) :: line, word; logical :: there
+        namelist /second/ table, n
+        y = 0; table = 0
+        inquire(file='none', exist=there); open(8, file='none', status='old', iostat=i)
+        y(1) = merge(1, 0, there .or. i == 0)
+        open(7, file='data'); read(7, *)
+        read(7, *) n, (y(i), i = 2, n + 1); read(7, *) word, y(6:8)
+        read(7, 10) y(9:13)
+        10 format(2f4.1, (1x, d6.2))
+        backspace(7); read(7, '(a)') line
+        y(14:15) = [len_trim(word), len_trim(line)]
+        read(7, nml=second); y(16:22) = [table, dble(n)]
+        do i = 23, 40
+          read(7, *, end=20) y(i)
+        end do
+        20 rewind(7); read(7, *, err=30) y(30)
+        y(31) = 1
+        30 print *, sum(y * [(i, i = 1, 40)])
+        end";
+    let data = "a heading\r\n3 1.5,\n\n 2d1 -.5 extra\n'a, b' 2*7 / 9\n 125-1.5 1.5e+2\n    12\n 1.0-1\n\
+                &first n = 1 /\n $SECOND table = 9, 1, , 3 table(1, 2:3) = 2*4. ! n = 2\n n=5 $end\n6\n\n7 8\n";
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("data"), data).unwrap();
+    std::fs::write(folder.path().join("t.f90"), text).unwrap();
+    let source = Arc::new(Source::parse("t.f90", text, &Reading::default()).unwrap());
+    let options = Options { folder: folder.path().into(), ..Options::default() };
+    let hooks = |_: Moment, variables: &Variables| {
+        add_misfit(
+            input("x").read() * traced(&or_raise(variables.get("sum(y * [(i, i = 1, 40)])"))),
+        );
+        None
+    };
+    let program = Program { runs_to_its_end: true, ..Program::default() };
+    let found = run(1, &[], &[1.0], &|comm| {
+        drop(or_raise(source.run(comm, &options, &program, Rc::new(hooks))))
+    })
+    .unwrap()
+    .misfit;
+    let expected = compiled(&["t.f90".into()], folder.path())[0];
+    assert!(is_close(found, expected, 1e-14), "{found} is not {expected}");
+}

@@ -1,15 +1,16 @@
 //! MPI's calls, as messages of the model. A send never blocks, so a receive is made when it is waited for.
 
+mod arrangements;
+mod collectives;
+
 use super::Machine;
 use super::arithmetic::Numbers;
 use super::calls::Actual;
-use super::expressions::Value;
-use crate::graph::{Graph, Mask, Node, dimensions, is_mark};
+use crate::graph::{Graph, Mask, Node, dimensions};
 use crate::halt::{refuse, require};
 use crate::memory::{Data, Numeric, Subscript, Type, View};
 use crate::read::syntax::{Argument, Expr};
-use ebbtide_model::{Comm, DType, Reduction, Traced, check, constant, when};
-use rustc_hash::FxHashMap;
+use ebbtide_model::{Comm, DType, Traced, check, constant, when};
 use std::rc::Rc;
 
 /// As in `mpif.h`.
@@ -20,14 +21,14 @@ const FIRST_DERIVED_TYPE: i64 = 100;
 #[derive(Default)]
 pub struct Messages {
     /// By their handles, from 1.
-    pub(super) teams: Vec<Rc<Team>>,
-    pub(super) types: Vec<Datatype>,
+    teams: Vec<Rc<Team>>,
+    types: Vec<Datatype>,
     requests: Vec<Request>,
     last_request: i64,
     is_initialised: bool,
 }
 
-pub(super) struct Team {
+struct Team {
     pub comm: Comm,
     /// For a Cartesian one, each dimension's extent, and whether it is periodic.
     pub grid: Vec<(i64, bool)>,
@@ -35,7 +36,7 @@ pub(super) struct Team {
 
 /// The places of its elements in a buffer, and how far it reaches.
 #[derive(Clone)]
-pub(super) struct Datatype {
+struct Datatype {
     pub base: i64,
     pub places: Vec<i64>,
     pub extent: i64,
@@ -65,7 +66,7 @@ impl Messages {
 
 /// The arguments of one call.
 #[derive(Clone, Copy)]
-pub(super) struct Arguments<'a> {
+struct Arguments<'a> {
     pub machine: &'a Machine,
     pub list: &'a [Argument],
 }
@@ -448,371 +449,4 @@ impl Machine {
         let result = self.message(nodes, Some(buffer), move |x| Some(body(x)));
         self.assign(buffer, &result.expect("it was asked for").into());
     }
-
-    /// What these ranks know while tracing, if each knows all of its buffer. So a size that one rank has
-    /// read from a file is known to all.
-    fn told(
-        &self,
-        team: &Team,
-        tellers: std::ops::Range<usize>,
-        own: impl FnOnce() -> Option<Vec<f64>>,
-    ) -> Option<Vec<Vec<f64>>> {
-        self.runs_once().then_some(())?;
-        self.graph().perform(&self.memory.take_effects(None));
-        ebbtide_model::set_site(&self.site());
-        let own = tellers.contains(&team.comm.rank()).then(own).flatten();
-        let mark = self.spoilt("what was unset on the rank that sent it", "");
-        let adopted = |numbers: &[f64]| {
-            Vec::from_iter(numbers.iter().map(|&x| if is_mark(x) { mark } else { x }))
-        };
-        team.comm
-            .tell(tellers, own.map(Into::into))
-            .into_iter()
-            .map(|numbers| numbers.as_deref().map(adopted))
-            .collect()
-    }
-
-    fn known_elements(&self, buffer: &View) -> Option<Vec<f64>> {
-        let x = self.load(buffer).numbers();
-        x.node.is_known().then(|| self.graph().spread(&x.node, &dimensions(&x.shape)).into())
-    }
-
-    fn store_elements(&self, buffer: &View, elements: Vec<f64>) {
-        let (&Type::Numeric(ty), shape) = (&buffer.ty, buffer.shape()) else {
-            unreachable!("a buffer has numbers")
-        };
-        require!(elements.len() == buffer.size(), "the ranks give different counts here");
-        self.assign(
-            buffer,
-            &Numbers {
-                node: self.graph().known(&dimensions(&shape), ty.dtype(), elements),
-                imaginary: None,
-                ty,
-                shape,
-            }
-            .into(),
-        );
-    }
-
-    /// Integers that all ranks know. Reals are left to the job, since each such call has ranks traced again.
-    fn told_by_all(&self, team: &Team, buffer: &View) -> Option<Vec<Vec<f64>>> {
-        (!matches!(buffer.ty, Type::Numeric(Numeric::Real(_)))).then_some(())?;
-        self.told(team, 0..team.comm.size(), || {
-            self.known_elements(buffer).filter(|all| !all.iter().any(|&x| is_mark(x)))
-        })
-    }
-
-    fn collective(&self, name: &str, a: Arguments) -> Option<usize> {
-        match name {
-            "bcast" => self.broadcast(a),
-            "allreduce" | "reduce" => self.reduce_over_ranks(a, name == "reduce"),
-            "allgather" | "gather" | "allgatherv" | "gatherv" => {
-                return Some(self.gather(a, !name.starts_with("all"), name.ends_with('v')));
-            }
-            "scatter" => {
-                let (team, count) = (a.team(7), a.integer(4));
-                let (root, target) = (a.root(6, &team), a.buffer(3, count, 5));
-                let (ranks, Type::Numeric(ty)) = (team.comm.size(), target.ty.clone()) else {
-                    return None;
-                };
-                let nothing = Numbers {
-                    shape: [ranks * target.size()][..].into(),
-                    ..Numbers::scalar(Node::Number(0.0, ty.dtype()), ty)
-                };
-                let all = if team.comm.rank() == root {
-                    self.load(&a.buffer(0, a.integer(1) * ranks as i64, 2)).numbers()
-                } else {
-                    nothing
-                };
-                self.deliver(&[all], &target, move |x| {
-                    team.comm.scatter(x[0].reshape(&[ranks, x[0].size() / ranks]), root)
-                });
-            }
-            _ => return None,
-        }
-        [("bcast", 5), ("allreduce", 6), ("reduce", 7), ("scatter", 8)]
-            .iter()
-            .find(|row| row.0 == name)
-            .map(|row| row.1)
-    }
-
-    fn broadcast(&self, a: Arguments) {
-        let (team, count) = (a.team(4), a.integer(1));
-        let root = a.root(3, &team);
-        let whole = self.target(self.examined(Some(a.expression(0))));
-        if let Type::Text(length) = whole.ty {
-            require!(
-                count as usize == length * whole.size(),
-                "a string can be broadcast only as a whole"
-            );
-            self.require_once("a broadcast of a string");
-            for element in whole.elements(self.graph()) {
-                let told = self.told(&team, root..root + 1, || {
-                    Some(self.load_text(&element, length).ok()?.iter().map(|&c| c.into()).collect())
-                });
-                self.assign(
-                    &element,
-                    &told.map_or(Value::Text(Err(0)), |told| {
-                        Value::text(Vec::from_iter(told[0].iter().map(|&c| c as u8)))
-                    }),
-                );
-            }
-            return;
-        }
-        let buffer = a.buffer(0, count, 2);
-        if let Some(mut told) = self.told(&team, root..root + 1, || self.known_elements(&buffer)) {
-            return self.store_elements(&buffer, told.remove(0));
-        }
-        let own = self.load(&buffer).numbers();
-        let own = if team.comm.rank() == root {
-            own
-        } else {
-            own.with(Node::Number(0.0, own.ty.dtype()), own.ty)
-        };
-        self.deliver(&[own], &buffer, move |x| team.comm.bcast(x[0], root));
-    }
-
-    fn reduce_over_ranks(&self, a: Arguments, has_root: bool) {
-        let (team, count) = (a.team(5 + usize::from(has_root)), a.integer(2));
-        let own = a.buffer(usize::from(a.is(0, "mpi_in_place")), count, 3);
-        let receives = !has_root || a.root(5, &team) == team.comm.rank();
-        let target =
-            if receives { a.buffer(1, count, 3) } else { self.temporary(&own.ty, &own.shape()) };
-        let is_logical = matches!(own.ty, Type::Numeric(Numeric::Logical));
-        let (kind, f): (_, fn(f64, f64) -> f64) = match (a.integer(4), is_logical) {
-            (1, false) => (Reduction::Sum, |a, b| a + b),
-            (2, false) | (5, true) => (Reduction::Min, f64::min),
-            (3, false) | (6, true) => (Reduction::Max, f64::max),
-            (4, false) => (Reduction::Product, |a, b| a * b),
-            _ => refuse!("this operation cannot be traced for a {}", own.ty),
-        };
-        match self.told_by_all(&team, &own) {
-            Some(all) => self.store_elements(
-                &target,
-                all.into_iter()
-                    .reduce(|a, b| a.iter().zip(b).map(|(&a, b)| f(a, b)).collect())
-                    .unwrap_or_default(),
-            ),
-            None => self.deliver(&[self.load(&own).numbers()], &target, move |x| {
-                team.comm.allreduce(x[0], kind)
-            }),
-        }
-        if matches!(kind, Reduction::Sum | Reduction::Product) {
-            let total = self.load(&target).numbers();
-            self.assign(
-                &target,
-                &total.with(self.fitted(total.node.clone(), total.ty), total.ty).into(),
-            );
-        }
-    }
-
-    fn gather(&self, a: Arguments, has_root: bool, has_counts: bool) -> usize {
-        let last = 7 + usize::from(has_root) + usize::from(has_counts);
-        let (team, own) = (a.team(last - 1), a.buffer(0, a.integer(1), 2));
-        require!(!a.is(0, "mpi_in_place"), "MPI_IN_PLACE can be traced only in a reduction");
-        let (ranks, receives) =
-            (team.comm.size(), !has_root || a.root(last - 2, &team) == team.comm.rank());
-        let counts = match has_counts {
-            false => vec![own.size(); ranks],
-            true if has_root => {
-                self.require_once("`mpi_gatherv`");
-                let told = self
-                    .told(&team, 0..ranks, || Some(vec![own.size() as f64]))
-                    .expect("every rank knows its count");
-                told.iter().map(|count| count[0] as usize).collect()
-            }
-            true => {
-                a.integers(4, ranks as i64).into_iter().map(|count| count.max(0) as usize).collect()
-            }
-        };
-        let all = self.temporary(&own.ty, &[counts.iter().sum()]);
-        let (sent, sizes) = (team.clone(), counts.clone());
-        match self.told_by_all(&team, &own) {
-            Some(told) => self.store_elements(&all, told.concat()),
-            None => self.deliver(&[self.load(&own).numbers()], &all, move |x| {
-                sent.comm.allgatherv(x[0], &sizes)
-            }),
-        }
-        if receives {
-            let starts = if has_counts {
-                a.integers(5, ranks as i64)
-            } else {
-                (0..ranks as i64).map(|rank| rank * a.integer(4)).collect()
-            };
-            let ty = 5 + usize::from(has_counts);
-            require!(
-                a.integer(ty) < FIRST_DERIVED_TYPE && starts.iter().all(|&start| start >= 0),
-                "a gather into a derived datatype cannot be traced"
-            );
-            let places = Vec::from_iter(
-                starts.iter().zip(&counts).flat_map(|(&start, &count)| start..start + count as i64),
-            );
-            let buffer = a.buffer(3, places.iter().max().map_or(0, |last| last + 1), ty);
-            let flat = buffer.sequence(&self.memory, &vec![0.into(); buffer.rank()], &[], None);
-            self.assign(
-                &flat.section(
-                    self.graph(),
-                    [Subscript::List(self.list_of(&places).node, places.len())],
-                ),
-                &self.load(&all),
-            );
-        }
-        last
-    }
-
-    /// Communicators and datatypes, which are made before the time loop.
-    fn arrangement(&self, name: &str, a: Arguments) -> Option<usize> {
-        let add_team = |at: usize, make: &dyn Fn(&Comm) -> Option<Comm>, grid: Vec<(i64, bool)>| {
-            self.require_once("the making of a communicator");
-            self.graph().perform(&self.memory.take_effects(None));
-            ebbtide_model::set_site(&self.site());
-            let made = make(&a.team(0).comm).map(|comm| {
-                let teams = &mut self.messages.borrow_mut().teams;
-                teams.push(Team { comm, grid }.into());
-                teams.len() as i64
-            });
-            a.set(at, made.unwrap_or(0));
-            at + 1
-        };
-        let add_type = |old: usize, items: &mut dyn Iterator<Item = i64>, extent: i64| {
-            let handle = a.integer(old);
-            let known =
-                self.messages.borrow().types.get((handle - FIRST_DERIVED_TYPE) as usize).cloned();
-            let inner = known.unwrap_or(Datatype { base: handle, places: vec![0], extent: 1 });
-            let places = Vec::from_iter(
-                items
-                    .flat_map(|item| {
-                        inner.places.iter().map(move |place| item * inner.extent + place)
-                    })
-                    .inspect(|_| _ = self.graph().spend(1)),
-            );
-            require!(
-                places.iter().all(|&place| place >= 0),
-                "a datatype with a negative stride cannot be traced"
-            );
-            let new = Datatype { base: inner.base, places, extent: extent * inner.extent };
-            let mut messages = self.messages.borrow_mut();
-            let at = messages
-                .types
-                .iter()
-                .position(|each| {
-                    (each.base, &each.places, each.extent) == (new.base, &new.places, new.extent)
-                })
-                .unwrap_or(messages.types.len());
-            if at == messages.types.len() {
-                messages.types.push(new);
-            }
-            drop(messages);
-            a.set(old + 1, FIRST_DERIVED_TYPE + at as i64);
-            old + 2
-        };
-        let coordinates = |team: &Team, mut rank: i64| {
-            let mut found =
-                Vec::from_iter(team.grid.iter().rev().map(|&(len, _)| (rank % len, rank /= len).0));
-            found.reverse();
-            found
-        };
-        let rank_at = |team: &Team, place: &[i64]| {
-            let along = |rank: i64, (&at, &(len, wraps)): (&i64, &(i64, bool))| {
-                (wraps || (0..len).contains(&at)).then(|| rank * len + at.rem_euclid(len))
-            };
-            place.iter().zip(&team.grid).try_fold(0, along).unwrap_or(PROC_NULL)
-        };
-        Some(match name {
-            "comm_dup" => add_team(1, &|comm| Some(comm.dup()), a.team(0).grid.clone()),
-            "comm_split" => add_team(
-                3,
-                &|comm| {
-                    comm.split(
-                        Some(a.integer(1)).filter(|&colour| colour != UNDEFINED),
-                        a.integer(2),
-                    )
-                },
-                Vec::new(),
-            ),
-            "cart_create" => {
-                let grid = Vec::from_iter(
-                    a.integers(2, a.integer(1))
-                        .into_iter()
-                        .zip(a.integers(3, a.integer(1)).into_iter().map(|wraps| wraps != 0)),
-                );
-                let size = grid
-                    .iter()
-                    .try_fold(1i64, |size, &(len, _)| size.checked_mul(len).filter(|_| len > 0));
-                require!(
-                    size == Some(a.team(0).comm.size() as i64),
-                    "a Cartesian communicator must have all the ranks"
-                );
-                add_team(5, &|comm| Some(comm.dup()), grid)
-            }
-            "dims_create" => {
-                a.set_all(
-                    2,
-                    &balanced(a.integer(0), a.integers(2, a.integer(1)))
-                        .unwrap_or_else(|| refuse!("these extents do not divide the ranks")),
-                );
-                3
-            }
-            "cart_coords" => {
-                a.set_all(3, &coordinates(&a.team(0), a.integer(1)));
-                4
-            }
-            "cart_rank" => {
-                a.set(2, rank_at(&a.team(0), &a.integers(1, a.team(0).grid.len() as i64)));
-                3
-            }
-            "cart_shift" => {
-                let (team, direction, by) = (a.team(0), a.integer(1) as usize, a.integer(2));
-                for (at, by) in [(3, -by), (4, by)] {
-                    let mut place = coordinates(&team, team.comm.rank() as i64);
-                    *place
-                        .get_mut(direction)
-                        .unwrap_or_else(|| refuse!("this communicator has no such dimension")) +=
-                        by;
-                    a.set(at, rank_at(&team, &place));
-                }
-                5
-            }
-            "type_contiguous" => add_type(1, &mut (0..a.integer(0)), a.integer(0)),
-            "type_vector" => {
-                let [count, len, stride] = [0, 1, 2].map(|at| a.integer(at));
-                add_type(
-                    3,
-                    &mut (0..count).flat_map(|block| block * stride..block * stride + len),
-                    (count - 1) * stride + len,
-                )
-            }
-            _ => return None,
-        })
-    }
-}
-
-/// Fills the extents that are zero, as near to each other as they can be and the largest first.
-fn balanced(ranks: i64, mut extents: Vec<i64>) -> Option<Vec<i64>> {
-    fn factors(
-        left: i64,
-        count: usize,
-        most: i64,
-        known: &mut FxHashMap<(i64, usize, i64), Option<Vec<i64>>>,
-    ) -> Option<Vec<i64>> {
-        if count == 0 {
-            return (left == 1).then(Vec::new);
-        } else if let Some(found) = known.get(&(left, count, most)) {
-            return found.clone();
-        }
-        let found = (1..=most.min(left)).filter(|first| left % first == 0).find_map(|first| {
-            Some([vec![first], factors(left / first, count - 1, first, known)?].concat())
-        });
-        known.insert((left, count, most), found.clone());
-        found
-    }
-    let fixed = extents
-        .iter()
-        .filter(|&&len| len != 0)
-        .try_fold(1i64, |all, &len| all.checked_mul(len).filter(|_| len > 0))?;
-    let free = extents.iter().filter(|&&len| len == 0).count();
-    (ranks % fixed == 0 && ranks <= 1 << 20 && free < 16).then_some(())?;
-    let mut found = factors(ranks / fixed, free, ranks, &mut FxHashMap::default())?.into_iter();
-    extents.iter_mut().filter(|len| **len == 0).for_each(|len| *len = found.next().unwrap_or(1));
-    Some(extents)
 }
