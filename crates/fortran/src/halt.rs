@@ -11,6 +11,8 @@ pub(crate) enum Halt {
     Carried(Axis, String),
     /// A limit was passed, so nothing else is tried.
     Exhausted(String),
+    /// A size has several possible values, so its statement must run once for each.
+    Undecided,
     Stopped,
 }
 
@@ -34,11 +36,12 @@ macro_rules! refuse {
 }
 
 macro_rules! require {
-    ($condition:expr, $($message:tt)+) => {
-        if !$condition {
+    ($condition:expr, $($message:tt)+) => {{
+        let holds: bool = $condition;
+        if !holds {
             $crate::halt::refuse!($($message)+)
         }
-    };
+    }};
 }
 
 pub(crate) use {refuse, require};

@@ -31,6 +31,10 @@ impl Axis {
         Self { id: u32::MAX - number as u32, len }
     }
 
+    pub fn is_column(self) -> bool {
+        self.id > u32::MAX - MOST_DIMENSIONS as u32
+    }
+
     /// For bounds on what is unset, a time loop's first step and all its later ones.
     pub const PHASE: Self = Self { id: MOST_DIMENSIONS as u32, len: 2 };
 

@@ -6,6 +6,8 @@ use ebbtide_model::{Binary, DType, Traced, Unary};
 
 /// Past so many sides, a choice among known subscripts becomes an ordinary traced one.
 const MOST_CHOICES: u8 = 8;
+/// How far a size is followed back to the variable that it comes from.
+const MOST_STEPS: usize = 16;
 
 macro_rules! functions {
     ($($name:ident $known:ident $traced:ident),+) => {
@@ -166,6 +168,47 @@ impl Graph {
     /// The same numbers, which the caller checks to be no larger than `limit` wherever they count.
     pub fn within(&self, x: &Node, limit: f64) -> Node {
         self.elementwise(Op::Within(limit as u64), [x], x.dtype(), &|[x]| x)
+    }
+
+    /// The one number that an integer is if these nodes are those numbers, or else what that waits for.
+    pub fn supposing(&self, node: &Node, cases: &[(Node, f64)]) -> Result<f64, Node> {
+        let (mut inner, mut steps) = (node, Vec::new());
+        let mut number = loop {
+            let case =
+                cases.iter().find(|(each, _)| each.is_same(inner)).map(|(_, number)| *number);
+            if let Some(number) = inner.number().or(case) {
+                break number;
+            }
+            let array =
+                inner.array().filter(|array| array.data.is_none() && steps.len() < MOST_STEPS);
+            let is_narrow = |arg: &&Node| {
+                arg.dtype() == DType::Int
+                    && arg.range().1 - arg.range().0 <= inner.range().1 - inner.range().0
+            };
+            let varied = array.and_then(|array| match (&array.op, &array.args[..]) {
+                (Op::Checked | Op::Within(_), [only]) => Some(only),
+                (Op::Binary(_), [a, b]) => [(a, b), (b, a)]
+                    .into_iter()
+                    .find(|(_, other)| other.number().is_some())
+                    .map(|(varied, _)| varied),
+                _ => None,
+            });
+            let is_case = |arg: &&Node| cases.iter().any(|(each, _)| each.is_same(arg));
+            steps.extend(array);
+            inner =
+                varied.filter(|arg| is_narrow(arg) || is_case(arg)).ok_or_else(|| inner.clone())?;
+        };
+        for array in steps.into_iter().rev() {
+            if let (Op::Binary(f), [a, b]) = (&array.op, &array.args[..]) {
+                number = of_numbers(
+                    *f,
+                    DType::Int,
+                    a.number().unwrap_or(number),
+                    b.number().unwrap_or(number),
+                );
+            }
+        }
+        Ok(number)
     }
 
     /// Any function of known nodes. An element that is unset stays so.

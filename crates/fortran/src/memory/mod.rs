@@ -220,6 +220,9 @@ impl Memory {
         // It may be half done, so it cannot be tried again.
         outcome.unwrap_or_else(|halt| match halt {
             Halt::Refused(reason) => Halt::Exhausted(reason).raise(),
+            Halt::Undecided => {
+                Halt::Exhausted("this size must be known while tracing".into()).raise()
+            }
             other => other.raise(),
         })
     }

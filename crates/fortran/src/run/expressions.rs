@@ -139,7 +139,7 @@ impl Machine {
     pub(super) fn integer(&self, expression: &Expr) -> i64 {
         let numbers = self.indices(expression);
         require!(numbers.shape.is_empty(), "one integer is needed here, not an array");
-        self.plain(&numbers.node)[0] as i64
+        self.decided(&numbers.node) as i64
     }
 
     /// The elements of a node that must be known, and the same in all turns.

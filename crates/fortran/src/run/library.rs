@@ -10,7 +10,7 @@ use crate::Source;
 use crate::graph::{Axes, Axis, Mask, Node};
 use crate::halt::{refuse, require};
 use crate::memory::{Held, Trial, whole};
-use crate::read::syntax::{Name, Unit};
+use crate::read::syntax::{Name, Site, Unit};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -101,6 +101,7 @@ impl Machine {
         call: &Call,
         wants_values: bool,
     ) -> Option<Result<Given, Vec<Given>>> {
+        self.go_to(&Site::default());
         for (name, given) in &call.variables {
             let (scope, own) = self.scope_of(name);
             require!(

@@ -321,6 +321,7 @@ impl Machine {
                 return Ok(());
             }
             Err(Halt::Refused(reason)) => reason,
+            Err(Halt::Undecided) => "a size differs between its turns".into(),
             Err(Halt::Carried(axis, reason)) if axis == lane => reason,
             Err(other) => other.raise(),
         };

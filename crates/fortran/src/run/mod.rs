@@ -5,6 +5,7 @@ mod arrays;
 mod assignment;
 mod calls;
 mod carried;
+mod cases;
 mod declarations;
 mod expressions;
 mod formats;
@@ -27,7 +28,7 @@ pub use library::{Call, Returned};
 pub use program::{Hooks, Moment, Program, Variables};
 
 use crate::Source;
-use crate::graph::{Graph, Mask};
+use crate::graph::{Graph, Mask, Node};
 use crate::halt::{Halt, require};
 use crate::memory::{Memory, View};
 use crate::read::MOST_LISTED;
@@ -102,6 +103,10 @@ pub(crate) struct Machine {
     in_order: RefCell<Vec<(usize, Site, String)>>,
     /// Within a traced loop's body, the mask that holds whenever it runs.
     assumed: Cell<Mask>,
+    /// The sizes by which the present statement is split, with the number that each is in this case.
+    cases: RefCell<Vec<(Node, f64)>>,
+    /// The size that has just been found to need that.
+    undecided: RefCell<Option<Node>>,
     files: RefCell<input::Files>,
     messages: RefCell<mpi::Messages>,
     program: Option<program::Progress>,
@@ -115,6 +120,7 @@ struct Position {
     jumps: usize,
     callers: usize,
     depth: usize,
+    cases: usize,
     assumed: Mask,
 }
 
@@ -128,6 +134,8 @@ impl Machine {
             memory: Memory::new(Graph::new(options.most_statements)),
             scope: Scope::lasting(Arc::default(), None).into(),
             assumed: Mask::ALWAYS.into(),
+            cases: RefCell::default(),
+            undecided: RefCell::default(),
             modules,
             saved,
             commons,
@@ -205,6 +213,7 @@ impl Machine {
             jumps,
             callers,
             depth: self.depth.get(),
+            cases: self.cases.borrow().len(),
             assumed: self.assumed.get(),
         }
     }
@@ -215,6 +224,7 @@ impl Machine {
         self.jumps.borrow_mut().truncate(position.jumps);
         self.callers.borrow_mut().truncate(position.callers);
         self.depth.set(position.depth);
+        self.cases.borrow_mut().truncate(position.cases);
         self.assumed.set(position.assumed);
     }
 
@@ -226,6 +236,7 @@ impl Machine {
                 Halt::Carried(_, reason) => {
                     format!("all columns must be able to run at once, but {reason}")
                 }
+                Halt::Undecided => "this size must be known while tracing".into(),
                 Halt::Stopped => "the program stops here".into(),
             };
             let first = format!("{}: {reason}", self.site());

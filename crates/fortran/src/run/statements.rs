@@ -79,7 +79,11 @@ impl Machine {
         self.go_to(&statement.site);
         self.count_statement();
         self.reach(statement);
-        self.deeper(|| match &statement.action {
+        self.deeper(|| self.by_cases(&|| self.act(&statement.action)));
+    }
+
+    fn act(&self, action: &Action) {
+        match action {
             Action::Assign(path, value) => self.assignment(path, value, self.mask()),
             Action::Point(path, target) => self.pointer_assignment(path, target),
             Action::Call(path) => self.subroutine(path),
@@ -114,7 +118,7 @@ impl Machine {
             Action::Transfer(verb, options, items) => self.transfer(verb, options, items),
             Action::Data(objects, values) => self.data(objects, values),
             Action::Refused(reason) => refuse!("{reason}"),
-        });
+        }
     }
 
     /// Under a traced mask, the job fails if it gets here, so what follows may run as if it had not.

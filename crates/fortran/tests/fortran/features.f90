@@ -304,6 +304,26 @@ subroutine case_control(x, y)
   end if
 end
 
+subroutine case_sizes(x, y)
+  real(8) :: x(64), y(400)
+  integer :: depths(12) = [1, 2, 3, 3, 2, 1, 1, 1, 3, 0, 2, 2]
+  do k = 2, 7
+    if (x(k) > 0.4d0) exit
+  end do
+  y(1:k) = x(k + 1:2 * k) * sum(x(k - 1:k))
+  call scaled(y(11:), k - 1)
+  n = 12
+  do i = 1, n
+    y(20 + i) = product(x(i:i + 3), [(j <= depths(i), j = 1, 4)]) + sum(x(1:depths(i)))
+  end do
+contains
+  subroutine scaled(u, m)
+    real(8) :: u(*), work(0:m)
+    work = [(x(20 + j), j = 0, m)]
+    u(1:m) = work(1:) * size(work)
+  end subroutine
+end
+
 subroutine case_complex(x, y)
   real(8) :: x(64), y(400)
   complex(8) :: z(4), w

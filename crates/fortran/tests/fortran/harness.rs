@@ -113,13 +113,15 @@ pub enum Mode {
     Columns,
 }
 
-/// Gives `y`, the gradient of a weighted sum of it, and the loops that were unrolled.
+/// `y`, the gradient of a weighted sum of it, and the loops that were unrolled.
+type Ran = (Vec<f64>, Vec<f64>, Vec<String>);
+
 pub fn run_case(
     source: &Arc<Source>,
     options: &Options,
     name: &str,
     mode: Mode,
-) -> Result<(Vec<f64>, Vec<f64>, Vec<String>), String> {
+) -> Result<Ran, String> {
     let (columns, unrolled) =
         (Vec::from_iter((0..COLUMNS as u64).map(numbers)), std::sync::Mutex::default());
     let (shape, x) = match mode {

@@ -212,6 +212,11 @@ impl Writer {
                 self.variable(),
                 self.one_of(&["0.5d0", "0.5d0", "0.25d0"])
             ),
+            29 => format!(
+                "v(1:{0}({counter})) = b(2:{0}({counter}) + 1, {1}) * 0.8d0",
+                self.one_of(&["p", "q"]),
+                self.subscript(None)
+            ),
             _ => format!("{} = {}", self.variable(), self.value(2)),
         }
     }
