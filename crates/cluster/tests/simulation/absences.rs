@@ -35,13 +35,9 @@ fn a_pair_of_losses_costs_at_most_one_checkpoint() {
     let pair = pairs[chance::below(pairs.len())];
     assert_eq!(pair.len(), 2);
     pair.iter().for_each(|&machine| run.storm.hold(Fault::Crash(machine)));
-    let after = run.resume();
-    assert!(
-        steps(after.resumed_from) >= steps(earlier),
-        "it went back to {:?}",
-        after.resumed_from
-    );
-    run.finish();
+    run.resume();
+    let from = run.finish().resumed_from;
+    assert!(steps(from) >= steps(earlier), "it went back to {from:?}");
 }
 
 fn a_job_goes_on_without_anchors_and_finds_them_all_at_once() {
