@@ -15,13 +15,13 @@ use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 
 /// The moves of a thorough search, for each node that does work.
-const MOVES: usize = 8;
+const MOVES: usize = 9;
 /// The nodes that one chain of moves may lay out in all, which bounds its time for any kernel.
 const EFFORT: usize = 6_000_000;
 /// How many chains run side by side. It is fixed, so that the result is too.
 const CHAINS: u64 = 3;
 /// At first, a move that loses about this many cycles in each layer is accepted.
-const HEAT: f64 = 1.2;
+const HEAT: f64 = 1.5;
 
 struct Annealing<'a> {
     graph: &'a Graph,
