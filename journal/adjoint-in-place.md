@@ -103,8 +103,6 @@ Carrying a value from one vector to the next along x was not built. By count it 
 ## What is next
 
 - Find out why the main grid gains so little: count the groups that each stage makes for a tile's own, and the traffic to memory. Check `tiling::Prices` against the new stages.
-- The last stage has 71 additions in a layer, and with its rows in the first-level cache it runs near the adders' limit. Multiply-adds would move half of them to idle ports. The salt's stage waits for its pivots.
-  The hand-written adjoint would take about 1,800 cycles without multiply-adds, minors and unrolling. Set the prices again once those are in, and see whether work should still stay beside a pivot.
-- The pressure's thickness repeats a running sum of salt in a pass of its own. The identity `a . cumsum(b) = b . reversed_cumsum(a)` would save about 10 instructions a layer.
+- Multiply-adds, and sums by parts for the pressure, have [since been built](fewer-instructions.md).
 - About a sixth of the instructions are outside the passes, and most of those load pointers and flat values.
 - A kernel of 3,000 nodes gets fewer moves than it has nodes, so its start decides much of its speed.

@@ -22,7 +22,7 @@ In the earlier trial the first row was 0.96 and 0.98.
 **Solves have multiply-adds.** They shorten the chains for which each layer waits. They are part of one operation's definition, so no pass and no count of ranks can change them.
 
 **Other products do not.** The forward step gains nothing. Whether a product has one user also depends on what else a rank computes, so such a rule could give other bits on other counts of ranks.
-The adjoint is free of that promise, and would gain about 3% with AVX2. That needs an operation with three operands and a guarded form, and would make every model's adjoint slow with SSE2.
+The adjoint is free of that promise, and on blocks it has [since been given them](fewer-instructions.md).
 
 **Pivots do not come from minors.** Scaling them safely takes four more operations in each layer, which cost all that the shorter chain gains.
 
