@@ -20,9 +20,9 @@ pub enum Errand {
     /// With its message, once that has come.
     Patch(Arc<Exchange>, usize, Option<Vec<u8>>),
     /// Writing what the patches have brought to disk.
-    Keep(Arc<Exchange>),
+    Keep(Arc<Exchange>, Urgency),
     /// Taking rows of a snapshot to or from disk.
-    Chore(Chore),
+    Chore(Chore, Urgency),
     /// Taking cells that stay with the block to another division's buffers.
     Copy(Staying),
 }
@@ -33,6 +33,8 @@ pub enum Urgency {
     Border,
     Reverse,
     Forward,
+    /// What the first pass writes to disk.
+    Writing,
 }
 
 /// Among jobs of one urgency, the oldest goes first.
@@ -51,8 +53,9 @@ impl Job {
     pub fn rank(&self) -> Rank {
         let urgency = match &self.errand {
             Errand::Lane(lane) if lane.sweep.is_reverse => Urgency::Reverse,
-            Errand::Lane(_) | Errand::Chore(_) => Urgency::Forward,
-            Errand::Patch(..) | Errand::Keep(_) | Errand::Copy(_) => Urgency::Border,
+            Errand::Lane(_) => Urgency::Forward,
+            Errand::Patch(..) | Errand::Copy(_) => Urgency::Border,
+            Errand::Keep(_, urgency) | Errand::Chore(_, urgency) => *urgency,
         };
         (urgency, self.progress.number)
     }
@@ -67,7 +70,7 @@ impl Job {
     fn worthwhile(&self) -> i32 {
         match &self.errand {
             Errand::Lane(lane) => self.end.min(self.turn + lane.sweep.tiling.grain),
-            Errand::Patch(..) | Errand::Keep(_) | Errand::Chore(_) | Errand::Copy(_) => self.end,
+            Errand::Patch(..) | Errand::Keep(..) | Errand::Chore(..) | Errand::Copy(_) => self.end,
         }
     }
 

@@ -100,7 +100,8 @@ impl Block {
             }
         }
         if exchange.keeps() {
-            let (errand, progress) = (Errand::Keep(exchange), self.progress(0));
+            let (errand, progress) = (Errand::Keep(exchange, self.writing()), self.progress(0));
+            received.extend(self.last_writes[0].replace(progress.clone()).map(Wait::for_end));
             jobs.push(Job { errand, progress, waits: received, turn: 0, end: 1 });
         }
     }

@@ -173,18 +173,6 @@ impl Layout {
         row[from as usize][0]..row[to as usize - 1][1]
     }
 
-    /// Where a row begins in a field, in groups. The first and the last also have the slack.
-    pub(crate) fn groups_before(&self, y: i32) -> usize {
-        match y as usize {
-            0 => 0,
-            y if y == self.shape[0] => self.size,
-            _ => {
-                let x = self.trimmed(y, 0..self.groups as i32);
-                (self.start(y) + x.start.min(x.end) as isize) as usize
-            }
-        }
-    }
-
     /// A row beyond the frame is taken for the last one, since it is only garbage that reads it.
     #[inline]
     pub(crate) fn start(&self, y: i32) -> isize {

@@ -154,6 +154,8 @@ pub struct Block {
     points: FxHashMap<usize, Arc<Points>>,
     kinks: (u64, VecDeque<Pending>),
     unwritten: Option<shelf::Unwritten>,
+    /// The last jobs that wrote to the log and to the shelf. A file takes only one write at a time.
+    last_writes: [Option<Arc<order::Progress>>; 2],
     /// Unless it is alone.
     team: Option<Team>,
 }
@@ -225,6 +227,7 @@ impl Block {
             points,
             kinks,
             unwritten: None,
+            last_writes: Default::default(),
             team,
         }
     }

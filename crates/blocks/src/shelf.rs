@@ -1,12 +1,12 @@
 //! Writes a state's fields to disk behind the steps that follow it, and reads them back ahead of the
 //! steps that need them. See `journal/snapshots-on-disk.md`.
 //!
-//! The rows go as they lie in memory, with their halos, in bands that each have a checksum.
+//! Only the groups that are right go to disk, as they lie in memory, in bands that each have a checksum.
 
-use crate::board::{Errand, Job};
+use crate::board::{Errand, Job, Urgency};
 use crate::margin::Margin;
 use crate::memory::Line;
-use crate::order::Order;
+use crate::order::{Order, Wait};
 use crate::{Area, Block, DivisionId, Fault, Field};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use std::sync::Arc;
 use twox_hash::XxHash3_64;
 
 /// A band of about this size is still in the cache when its checksum is taken.
-const BAND_BYTES: usize = 512 << 10;
+const BAND_BYTES: usize = 256 << 10;
 
 /// The room for one state's rows. What comes back is checked.
 pub trait Slot: Send + Sync {
@@ -69,7 +69,8 @@ struct Band {
     field: usize,
     nth: usize,
     rows: Range<i32>,
-    memory: *mut [u8],
+    /// Of each row that has any.
+    runs: Vec<*mut [u8]>,
     /// In the slot.
     offset: u64,
 }
@@ -79,37 +80,51 @@ unsafe impl Send for Band {}
 // SAFETY: as for `Send`.
 unsafe impl Sync for Band {}
 
-pub enum Chore {
-    Write(Transfer, Shelving),
-    /// With the checksum of its one band.
-    Read(Transfer, u64),
+pub struct Chore {
+    slot: Arc<dyn Slot>,
+    band: Band,
+    way: Way,
 }
 
-pub struct Transfer(Arc<dyn Slot>, Vec<Band>);
+enum Way {
+    Write(Shelving),
+    /// With the band's checksum.
+    Read(u64),
+}
+
+impl Band {
+    fn bytes(&self) -> usize {
+        self.runs.iter().map(|run| run.len()).sum()
+    }
+}
 
 impl Chore {
     pub fn run(&self) -> Result<(), Fault> {
-        match self {
-            Self::Write(Transfer(slot, bands), Shelving(written)) => {
-                for band in bands {
-                    // SAFETY: the jobs that wrote these rows have ended, and their next writers wait.
-                    let bytes = unsafe { &*band.memory };
-                    let checksum = XxHash3_64::oneshot(bytes);
-                    written.lock().receipt.fields[band.field].checksums[band.nth] =
-                        slot.write(band.offset, bytes).ok().map(|()| checksum);
-                }
-                Ok(())
+        let Self { slot, band, way } = self;
+        let mut bytes = Vec::with_capacity(band.bytes());
+        match way {
+            Way::Write(Shelving(written)) => {
+                // SAFETY: the jobs that wrote these rows have ended, and their next writers wait.
+                band.runs.iter().for_each(|&run| bytes.extend_from_slice(unsafe { &*run }));
+                let checksum = XxHash3_64::oneshot(&bytes);
+                let checksum = slot.write(band.offset, &bytes).ok().map(|()| checksum);
+                written.lock().receipt.fields[band.field].checksums[band.nth] = checksum;
             }
-            Self::Read(Transfer(slot, bands), checksum) => {
-                let Band { memory, offset, .. } = bands[0];
-                // SAFETY: the jobs that used these rows have passed, and their readers wait.
-                let bytes = unsafe { &mut *memory };
-                let is_read = slot.read(offset, bytes).is_ok();
-                (is_read && XxHash3_64::oneshot(bytes) == *checksum)
-                    .then_some(())
-                    .ok_or(Fault::Lost)
+            Way::Read(checksum) => {
+                bytes.resize(band.bytes(), 0);
+                let is_read = bytes.is_empty() || slot.read(band.offset, &mut bytes).is_ok();
+                if !is_read || XxHash3_64::oneshot(&bytes) != *checksum {
+                    return Err(Fault::Lost);
+                }
+                let mut rest = &bytes[..];
+                for &run in &band.runs {
+                    let own = rest.split_off(..run.len()).expect("they were counted");
+                    // SAFETY: the jobs that used these rows have passed, and their readers wait.
+                    unsafe { &mut *run }.copy_from_slice(own);
+                }
             }
         }
+        Ok(())
     }
 }
 
@@ -144,8 +159,8 @@ impl Block {
         if let Some(mut unwritten) = self.unwritten.take() {
             unwritten.shares = 1;
             unwritten.begin();
-            let job = self.write_share(unwritten);
-            self.submit_chores(Vec::from_iter(job));
+            let jobs = self.write_share(unwritten);
+            self.submit_chores(jobs);
         }
     }
 
@@ -182,11 +197,8 @@ impl Block {
             order.replaces(&mut field.buffer().uses());
             for (band, checksum) in own.into_iter().zip(checksums) {
                 let (nth, checksum) = (band.nth, checksum.expect("a receipt is whole"));
-                jobs.push(job(
-                    &order,
-                    nth,
-                    Chore::Read(Transfer(slot.clone(), vec![band]), checksum),
-                ));
+                let chore = Chore { slot: slot.clone(), band, way: Way::Read(checksum) };
+                jobs.push(job(&order, nth, Errand::Chore(chore, Urgency::Forward)));
             }
             fields.push(field);
         }
@@ -205,36 +217,44 @@ impl Block {
 
     /// For a batch that is being launched. The first has made the fields, and writing them then would
     /// hold up the halos of the second.
-    pub(crate) fn write_behind(&mut self) -> Option<Job> {
-        let mut unwritten = self.unwritten.take()?;
+    pub(crate) fn write_behind(&mut self) -> Vec<Job> {
+        let Some(mut unwritten) = self.unwritten.take() else { return Vec::new() };
         if unwritten.bands.is_some() {
             return self.write_share(unwritten);
         }
         unwritten.begin();
         self.unwritten = Some(unwritten);
-        None
+        Vec::new()
     }
 
-    /// One job for a batch, since a file takes only one write at a time.
-    fn write_share(&mut self, mut unwritten: Unwritten) -> Option<Job> {
+    /// In reverse no thread may be idle for long, and a write that came last would keep its batch from ending.
+    pub(crate) fn writing(&self) -> Urgency {
+        if self.has_turned { Urgency::Forward } else { Urgency::Writing }
+    }
+
+    fn write_share(&mut self, mut unwritten: Unwritten) -> Vec<Job> {
         let Unwritten { fields, slot, shelving, shares, bands } = &mut unwritten;
         let bands = bands.as_mut().expect("it has begun");
-        let share = Vec::from_iter(bands.drain(..bands.len().div_ceil(*shares)));
-        let job = (!share.is_empty()).then(|| {
+        let write = |band: Band| {
             // This covers any division's rows.
             let all = Area::whole(self.layout.frame);
             let mut order = self.wave([all].into_iter(), Margin::default());
-            for own in share.chunk_by(|a, b| a.field == b.field) {
-                order.reads(&mut fields[own[0].field].buffer().uses());
-            }
-            job(&order, 0, Chore::Write(Transfer(slot.clone(), share), shelving.clone()))
-        });
+            let buffer = fields[band.field].buffer();
+            order.reads(&mut buffer.uses());
+            // Forward steps then take the buffer only once this has ended, or if memory has no other.
+            buffer.uses().is_reverse = true;
+            let chore = Chore { slot: slot.clone(), band, way: Way::Write(shelving.clone()) };
+            let mut job = job(&order, 0, Errand::Chore(chore, self.writing()));
+            job.waits.extend(self.last_writes[1].replace(job.progress.clone()).map(Wait::for_end));
+            job
+        };
+        let jobs = bands.drain(..bands.len().div_ceil(*shares)).map(write).collect();
         *shares -= 1;
         match *shares {
             0 => shelving.0.lock().batches = Some(self.submitted + 1),
             _ => self.unwritten = Some(unwritten),
         }
-        job
+        jobs
     }
 
     fn across(&self, rows: Range<i32>) -> Area {
@@ -273,21 +293,26 @@ impl Unwritten {
 /// They lie one after another in a slot, from the `offset` on. A field has at least one.
 fn bands(field: &Field, place: usize, offset: &mut u64) -> Vec<Band> {
     let (layout, group_bytes) = (field.layout(), field.layers() * size_of::<Line>());
-    let rows = layout.shape[0];
-    let count = (layout.size * group_bytes / BAND_BYTES).clamp(1, rows);
+    let right = layout.own.grown(field.deepen(Margin::default()).0).tile();
+    let (rows, first) = (layout.shape[0], field.buffer().first().cast::<u8>());
+    let count = (layout.size * group_bytes).div_ceil(BAND_BYTES).clamp(1, rows);
+    let run = |y: i32| {
+        let x = Some(layout.trimmed(y, right.x.clone())).filter(|x| !x.is_empty())?;
+        let from = (layout.start(y) + x.start as isize) as usize * group_bytes;
+        Some(std::ptr::slice_from_raw_parts_mut(first.wrapping_add(from), x.len() * group_bytes))
+    };
     let band = |nth: usize| {
         let rows = (rows * nth / count) as i32..(rows * (nth + 1) / count) as i32;
-        let [from, to] = [rows.start, rows.end].map(|y| layout.groups_before(y) * group_bytes);
-        let first = field.buffer().first().cast::<u8>().wrapping_add(from);
-        let memory = std::ptr::slice_from_raw_parts_mut(first, to - from);
-        let offset = std::mem::replace(offset, *offset + (to - from) as u64);
-        Band { field: place, nth, rows, memory, offset }
+        let runs = rows.clone().filter(|y| right.y.contains(y)).filter_map(run).collect();
+        let band = Band { field: place, nth, rows, runs, offset: *offset };
+        *offset += band.bytes() as u64;
+        band
     };
     (0..count).map(band).collect()
 }
 
-fn job(order: &Order, nth: usize, chore: Chore) -> Job {
+fn job(order: &Order, nth: usize, errand: Errand) -> Job {
     let (area, progress) = &order.wave.parts[nth];
-    let (errand, waits) = (Errand::Chore(chore), order.waits(area, [0, 0]));
+    let waits = order.waits(area, [0, 0]);
     Job { errand, progress: progress.clone(), waits, turn: area.rows.start, end: area.rows.end }
 }

@@ -112,8 +112,8 @@ impl Shared {
         if let Some(spans) = &mut state.spans {
             let (is_reverse, kernels) = match &job.errand {
                 Errand::Lane(lane) => (lane.sweep.is_reverse, lane.sweep.plan.kernels.clone()),
-                Errand::Patch(it, ..) | Errand::Keep(it) => (it.is_reverse(), Arc::default()),
-                Errand::Chore(_) => (false, Arc::default()),
+                Errand::Patch(it, ..) | Errand::Keep(it, _) => (it.is_reverse(), Arc::default()),
+                Errand::Chore(..) => (false, Arc::default()),
                 Errand::Copy(it) => (it.is_reverse, Arc::default()),
             };
             let (time, is_reverse) = (started..Instant::now(), Some(is_reverse));
@@ -134,8 +134,8 @@ impl Shared {
     fn run(&self, thread: usize, job: &mut Job) -> Result<(), Fault> {
         match &mut job.errand {
             Errand::Patch(exchange, patch, message) => exchange.cross(*patch, message.take())?,
-            Errand::Keep(exchange) => exchange.keep(),
-            Errand::Chore(chore) => chore.run()?,
+            Errand::Keep(exchange, _) => exchange.keep(),
+            Errand::Chore(chore, _) => chore.run()?,
             Errand::Copy(staying) => staying.copy(),
             Errand::Lane(_) => {
                 self.follow(thread, job);

@@ -27,12 +27,22 @@ pub struct Schedule {
     /// Whether repeating and reversing should take turns seldom, as when steps run several at once.
     /// That repeats no more steps, if the loop runs them all.
     pub long_runs: bool,
+    /// Whether a stretch that is too long for the snapshots may store only every second state. The
+    /// others are made again inside their reversed steps, which [`repeats`](Self::repeats) leaves out.
+    pub halves: bool,
 }
 
 impl Schedule {
     /// The schedule of a loop that has the memory to itself.
     pub fn alone(steps: u64, snapshots: u64) -> Self {
-        Self { steps, snapshots, stored: snapshots, disk: DiskLevel::default(), long_runs: false }
+        let (disk, long_runs, halves) = Default::default();
+        Self { steps, snapshots, stored: snapshots, disk, long_runs, halves }
+    }
+
+    /// Whether it does so for a stretch that has so many snapshots. One of them is left for the
+    /// numbers of the other states.
+    pub(crate) fn halves_stretch(self, steps: u64, snapshots: u64) -> bool {
+        self.halves && steps > snapshots + 1 && steps.div_ceil(2) < snapshots
     }
 
     /// The steps that run again after the first pass.

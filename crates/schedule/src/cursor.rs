@@ -62,6 +62,8 @@ pub struct Cursor {
     in_memory: u64,
     /// The actions that follow the last, the next of them at the end.
     pending: Vec<Action>,
+    /// The states of the last stretch that was [halved](Schedule::halves).
+    halved: Range<u64>,
 }
 
 impl Cursor {
@@ -77,6 +79,7 @@ impl Cursor {
             rewritten: u64::MAX,
             in_memory: u64::MAX,
             pending,
+            halved: 0..0,
         };
         cursor.store(0);
         if schedule.disk.states > 0 {
@@ -169,8 +172,20 @@ impl Cursor {
         self.stack.last().is_some_and(|state| state + 1 == self.end)
     }
 
+    /// Whether a state of the latest advances keeps only its numbers, once the next has been made. Its
+    /// fields are made again from the state before, so that the two steps are reversed together.
+    pub fn is_hollow(&self, state: u64) -> bool {
+        let Range { start, end } = self.halved;
+        start < state && state + 3 <= end && (end - state) % 2 == 1
+    }
+
+    /// The snapshots that the stack takes.
     pub(crate) fn depth(&self) -> u64 {
-        self.stack.len() as u64
+        let (Range { start, end }, top) = (&self.halved, self.stack.last().copied().unwrap_or(0));
+        let hollow_after = |state: u64| (end - state).saturating_sub(2) / 2;
+        let is_in_it = start < &top && &top < end;
+        let hollow = if is_in_it { hollow_after(*start) - hollow_after(top - 1) } else { 0 };
+        self.stack.len() as u64 - hollow + u64::from(hollow > 0)
     }
 
     fn store(&mut self, state: u64) {
@@ -234,7 +249,11 @@ impl Cursor {
         if from == last {
             self.stack.pop();
             self.end = last;
+            self.halved = if last > self.halved.start { self.halved.clone() } else { 0..0 };
             return Some(Action::Reverse(last));
+        } else if self.halved.contains(&from) {
+            self.stack.push(from + 1);
+            return Some(Action::Advance { from, to: from + 1 });
         }
         let snapshots = self.schedule.snapshots + 1 - self.depth();
         let (rest, long_runs) =
@@ -244,6 +263,12 @@ impl Cursor {
         if snapshots > 1 {
             let (to, action) = self.shortcut(from, snapshots).unwrap_or(way);
             way = self.with_durable(from, to, action);
+        }
+        if way.1 == (Action::Advance { from, to })
+            && self.schedule.halves_stretch(self.end - from, snapshots)
+        {
+            self.halved = from..self.end;
+            return self.choose();
         }
         self.stack.push(way.0);
         Some(way.1)

@@ -38,8 +38,10 @@ pub struct Behind {
     pub filled: f64,
     /// What the system takes at once, however slow the disks.
     pub cached_bytes: u64,
-    /// If repeats run beside the reversal, the steps of their batches and of its batches.
-    pub batches: Option<[u64; 2]>,
+    /// If repeats run beside the reversal, the steps of a reversed batch.
+    pub reversed_steps: Option<u64>,
+    /// If stretches may be [halved](Schedule::halves), how many states' numbers fit in one snapshot.
+    pub hollow_states: u64,
 }
 
 /// What all the ranks can do with a loop's disk level, once the first pass is over.
@@ -84,7 +86,10 @@ impl Schedule {
     /// The repeats of a schedule that has a disk level.
     pub(crate) fn repeats_from_disk(self) -> u64 {
         let Self { steps, snapshots, stored, disk, .. } = self;
-        let stretch = |snapshots| Self::repeats_in_stretch(disk.period, snapshots);
+        let stretch = |snapshots| match self.halves_stretch(disk.period, snapshots) {
+            true => disk.period - 1,
+            false => Self::repeats_in_stretch(disk.period, snapshots),
+        };
         let rest = Self { stored: stored - 1, ..Self::alone(steps - disk.steps(), snapshots - 1) };
         let loaded = disk.states.saturating_mul(stretch(snapshots - 1));
         stretch(snapshots).saturating_add(loaded).saturating_add(rest.repeats())
@@ -135,15 +140,18 @@ impl Disks<'_> {
     }
 
     /// If repeats run beside the reversal: stretches that are all alike, and are each repeated once.
-    /// They are whole batches long, and leave room to read the next one's state early.
+    /// They are whole reversed batches long, and leave room to read the next one's state early.
     pub fn even(&self, plan: &[Schedule]) -> Option<Vec<Schedule>> {
-        let [forward, reverse] = self.limits.behind?.batches?;
-        let whole = (1..=reverse).map(|n| n * forward).find(|steps| steps % reverse == 0)?;
+        let Behind { reversed_steps, hollow_states, .. } = self.limits.behind?;
+        let batch = reversed_steps?;
         let even = |&own: &Schedule| {
-            let period = (own.snapshots - 1) / whole * whole;
+            let halved = 2 * own.snapshots.saturating_sub(3).min(hollow_states);
+            let most = halved.max(own.snapshots - 1);
+            let period = most / batch * batch;
             let states = own.steps.saturating_sub(1).checked_div(period)?.saturating_sub(1);
             let is_of_use = states > 0 && own.stored > 0 && own.repeats() > 0;
-            is_of_use.then_some(Schedule { disk: DiskLevel { states, period }, ..own })
+            let (disk, halves) = (DiskLevel { states, period }, period > own.snapshots);
+            is_of_use.then_some(Schedule { disk, halves, ..own })
         };
         let plan = Vec::from_iter(plan.iter().map(|own| even(own).unwrap_or(*own)));
         let rooms = [self.limits.rank_bytes, self.limits.machine_bytes];

@@ -431,3 +431,32 @@ fn a_state_on_disk_is_read_early_only_if_the_stretch_before_leaves_room() {
         assert_eq!(carry_out(schedule, 0..250, Vec::new()).foreseen, foreseen, "{snapshots}");
     }
 }
+
+#[test]
+fn halved_stretches_repeat_each_step_once_and_keep_to_their_snapshots() {
+    for (snapshots, period) in [(20, 34), (20, 33), (20, 22), (9, 12), (20, 36)] {
+        let disk = DiskLevel { states: 5, period };
+        let schedule =
+            Schedule { disk, halves: true, ..Schedule::alone(6 * period + 1, snapshots) };
+        let (mut cursor, mut repeats, mut stored) = (Cursor::new(schedule), 0, vec![0]);
+        stored.extend((0..schedule.steps).filter(|&state| cursor.stores(state)));
+        cursor.hold(Holding { groups: u64::MAX, can_write: false });
+        cursor.turn(schedule.steps, Vec::new());
+        while let Some(action) = cursor.next() {
+            match action {
+                Action::Advance { from, to } => {
+                    assert_eq!(stored.last(), Some(&from));
+                    stored.push(to);
+                    assert!(stored.len() as u64 <= snapshots);
+                    stored.retain(|&state| state != from || !cursor.is_hollow(from));
+                    repeats += to - from;
+                }
+                Action::Unshelve(state) => stored.push(state),
+                Action::Reverse(state) if stored.last() == Some(&state) => _ = stored.pop(),
+                Action::Reverse(state) => assert_eq!(stored.last(), Some(&(state - 1))),
+                _ => panic!("{action:?}"),
+            }
+        }
+        assert_eq!([repeats, schedule.repeats()], [6 * (period - 1); 2]);
+    }
+}

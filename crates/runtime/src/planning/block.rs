@@ -18,6 +18,8 @@ const WINDOWS: Windows = Windows { lag: STEPS_AHEAD as u32, first: 2, reverse: 2
 pub(super) const LONGEST_BATCH: u64 = (SWEEP_STEPS[0] * LONG_PERIOD) as u64;
 /// Among several blocks, the part of a state's memory that lets each go on while results travel.
 const LEAD_SHARE: f64 = 0.25;
+/// How often a step is repeated in a halved stretch, with the repeats inside reversed steps.
+const HALVED_REPEATS: f64 = 1.5;
 /// A longer lead would only let a failed check show later.
 const MOST_LAG: u32 = 1024;
 /// What a step holds until its round has come back, besides arrays: its sums and its notes for the log.
@@ -103,7 +105,16 @@ impl Summary {
             let own = own.with_more(share * moving_bytes);
             if thrift == Thrift::None { own.with_queue(period) } else { own }
         };
-        let (disk, behind) = divided.disks(&pooled);
+        let (disk, mut behind) = divided.disks(&pooled);
+        // A step that waits for a sum would wait again inside the adjoint.
+        if self.sums_lag && pooled.max_recompute >= HALVED_REPEATS {
+            let [whole, numbers] = [field_shares.iter().sum(), 0.0].map(|share| {
+                account(true, seats.len() - 1, share, Thrift::None).needs(WINDOWS, false)
+            });
+            let each = whole.iter().zip(numbers).filter(|(it, _)| it.snapshot > 0);
+            let each = each.map(|(whole, numbers)| whole.snapshot / numbers.snapshot.max(1));
+            behind.hollow_states = each.min().unwrap_or(0);
+        }
         let planned = |thrift, shelving: fn(Windows) -> u64| {
             let behind = (thrift == Thrift::None).then_some(behind);
             let disk = |windows| DiskLimits { least_period: shelving(windows), behind, ..disk };
@@ -202,7 +213,8 @@ impl Divided {
             copy_cost: cost::FRESH_BYTE + 2.0 * cost::COPIED_BYTE,
             filled: self.filled,
             cached_bytes: (free as f64 * cost::UNWRITTEN_SHARE) as u64,
-            batches: periods.map(|it| [0, 1].map(|way| (it[way] * SWEEP_STEPS[way]) as u64)),
+            reversed_steps: periods.map(|[_, period]| (period * SWEEP_STEPS[1]) as u64),
+            hollow_states: 0,
         };
         (disk_limits(pooled, first.map(|seat| seat.threads).sum()), behind)
     }

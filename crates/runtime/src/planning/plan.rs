@@ -321,6 +321,9 @@ impl fmt::Display for Plan {
             writeln!(f, "on disk     {count} more snapshots, {size} in all")?;
         }
         writeln!(f, "recomputed  {recomputed_steps} steps, {each:.2} for each step of the run")?;
+        if self.phases.iter().any(|phase| phase.schedule.halves) {
+            writeln!(f, "            and every second one once more, inside the reversed steps")?;
+        }
         if self.keeps_payloads {
             let room = self.disk_bytes.map(|bytes| format!("{} a rank", Size(bytes)));
             let room = room.as_deref().unwrap_or("half of each free disk");

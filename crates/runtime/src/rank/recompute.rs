@@ -10,7 +10,7 @@
 //! Several blocks make its later sweeps [beside the reversal](ebbtide_schedule::Early).
 
 use super::Stop;
-use super::timeline::{Snapshot, Timeline};
+use super::timeline::{Snapshot, Timeline, Trail};
 use super::witnesses::Chain;
 use crate::code::ReverseCode;
 use crate::{Boundary, PhasePlan};
@@ -82,7 +82,42 @@ impl<'a> Recomputation<'a> {
     }
 }
 
+/// Stands for a field that was not stored. See `journal/every-second-state.md`.
+struct Hollow;
+
+fn hollow() -> Array {
+    Array::holding(Hollow)
+}
+
+pub fn is_hollow(state: &[Array]) -> bool {
+    state.iter().any(|array| array.held::<Hollow>().is_some())
+}
+
+fn is_field(array: &Array) -> bool {
+    array.held::<ebbtide_blocks::Field>().is_some()
+}
+
 impl Timeline {
+    /// Inside reversed step `n`, makes the fields of its state again if those were not stored.
+    pub async fn fill(
+        &mut self,
+        work: &Recomputation<'_>,
+        n: u64,
+        state: &mut [Array],
+    ) -> Result<(), Stop> {
+        if !is_hollow(state) {
+            return Ok(());
+        }
+        let top = self.trail().snapshots.last().map(|top| &top.values);
+        let mut values = work.ready.front().or(top).expect("it has a base")[..work.states].to_vec();
+        let step = std::mem::replace(&mut self.machine.step, work.plan.step(n - 1, Pass::Repeat));
+        self.machine.call(&work.code.again, &mut values).await?;
+        self.machine.step = step;
+        let made = state.iter_mut().zip(values).filter(|(_, it)| is_field(it));
+        made.for_each(|(own, field)| *own = field);
+        Ok(())
+    }
+
     /// Gives the state before step `n`, which is the next that the schedule gives up.
     pub async fn recover(
         &mut self,
@@ -240,7 +275,15 @@ impl Timeline {
                 self.pause_shelving().map_err(super::shelf::fault)?;
             }
             let may_repeat = to + 1 < self.trail().cursor.end();
-            self.witness(plan, to, &values)?;
+            let Trail { cursor, snapshots, .. } = self.trail();
+            if cursor.is_hollow(from) {
+                let before = snapshots.last_mut().expect("it was made");
+                before.values.iter_mut().filter(|it| is_field(it)).for_each(|it| *it = hollow());
+                before.used_as = None;
+            }
+            if !cursor.is_hollow(to) {
+                self.witness(plan, to, &values)?;
+            }
             self.push(values, may_repeat);
         }
         Ok(())

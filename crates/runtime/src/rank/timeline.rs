@@ -3,7 +3,7 @@
 use super::durable::{Durable, Resumed};
 use super::link::Crossing;
 use super::machine::Machine;
-use super::recompute::Recomputation;
+use super::recompute::{Recomputation, is_hollow};
 use super::shelf::{Shelf, Shelved};
 use super::{Counters, Stop};
 use crate::code::{self, PhaseCode, ReverseCode};
@@ -221,14 +221,16 @@ impl Timeline {
             let boundary = Boundary::reverse(plan.offset + n);
             if self.is_wanted(boundary).await? {
                 let Recomputation { ready, chain, .. } = &recomputation;
-                for (n, state) in (0..=n).rev().zip(ready).filter(|it| !chain.vouches_for(it.0)) {
+                let stored = (0..=n).rev().zip(ready).filter(|(_, state)| !is_hollow(state));
+                for (n, state) in stored.filter(|it| !chain.vouches_for(it.0)) {
                     self.check_witness(plan.offset, n, state)?;
                 }
                 self.save(boundary, saved, &adjoint).await?;
             }
-            let state = self.recover(&mut recomputation, n).await?;
+            let mut state = self.recover(&mut recomputation, n).await?;
             let step = plan.step(n, Pass::Reverse);
             self.begin(step).await?;
+            self.fill(&recomputation, n, &mut state).await?;
             self.machine.engine.recall(step, &mut next[phase.pass.finals.len()..])?;
             values.extend_from_slice(&state[..states]);
             values.append(&mut next);

@@ -16,6 +16,7 @@ pub fn shelved(case: &Case, speeds: &[f64], snapshots: u64, period: u64) -> Plan
     let mut job = logged(case, speeds, snapshots);
     let schedule = &mut job.plan.phases[1].schedule;
     schedule.disk = DiskLevel { states: (schedule.steps - 1) / period - 1, period };
+    schedule.halves = period > snapshots;
     let counts = (schedule.disk.states, schedule.repeats());
     (job.plan.disk_snapshots, job.plan.recomputed_steps) = counts;
     job
@@ -44,6 +45,24 @@ fn any_period_and_any_full_disk_give_the_interpreters_bits() {
             assert_eq!(bits(&outcome), expected, "seed {seed}");
             let repeats = outcome.statistics.recomputed_steps;
             assert_eq!(repeats == job.plan.recomputed_steps, !is_full, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn halved_stretches_give_the_same_bits_and_resume_anywhere() {
+    for (seed, period) in (0..).zip([34, 31, 22]) {
+        let case = Model { steps: 200, ..Model::random(&mut Dice::new(seed, 9)) };
+        let case = Model { failing: [200; 2], ..case }.case();
+        let (expected, case) = (bits(&case.outcome().unwrap()), case.compiled());
+        let job = shelved(&case, &[1.0, 2.0], 20, period);
+        let shelf = Shelf::for_blocks(&job);
+        let outcome = withholding(&case, &job, (1, 0), &volumes(&job), Some(&shelf)).0.unwrap();
+        assert_eq!(bits(&outcome), expected);
+        assert!(outcome.statistics.recomputed_steps < 200);
+        let boundaries = shelf.complete();
+        for &from in boundaries.iter().step_by(boundaries.len().div_ceil(4)) {
+            assert_eq!(bits(&case.in_turns(&job, Some((&shelf, from))).0), expected, "{from:?}");
         }
     }
 }
@@ -141,7 +160,7 @@ fn machines_repeat_each_step_once_if_their_disks_have_room() {
     let roomy = plan(None, 1 << 40);
     let ebbtide_schedule::Schedule { disk, snapshots, .. } = roomy.phases[1].schedule;
     assert!(roomy.recomputed_steps < 20_000, "{roomy}");
-    assert!(disk.period.is_multiple_of(24) && disk.period < snapshots, "{disk:?}");
+    assert!(disk.period.is_multiple_of(2) && disk.period > snapshots, "{disk:?}");
     assert!(roomy.phases[1].offset.is_multiple_of(8));
     assert!(disk.states * disk.period > 19_000, "{disk:?}");
 
