@@ -20,10 +20,14 @@ These are the reverse pass's seconds for the coastal model with 16 layers, in th
 
 ## The choice
 
-**Every state is still stored.** In the quiet turns the best variant gained 1 to 2% on the large grid, from -1 to 6% on the small one, and up to 2% among blocks. Four steps in a sweep had
+**It does not gain by itself.** In the quiet turns the best variant gained 1 to 2% on the large grid, from -1 to 6% on the small one, and up to 2% among blocks. Four steps in a sweep had
 [gained up to 2%](between-stages.md) by themselves. With two steps in a sweep, the large grid lost 3 to 10%. The half of a forward step that it adds costs about what it saves in traffic and checksums.
 Between machines it would also move that work from repeats, which fill idle time, to the adjoint, for which others wait.
 
-The other gain would have been memory, since a stretch could be twice as long. [Snapshots on disk](snapshots-on-disk.md) now repeat each step once without that. It would still halve what they write.
+The other gain is memory, since a stretch can be twice as long. I first left it out, since [snapshots on disk](snapshots-on-disk.md) repeat each step once without it. But on real machines writing those
+was dear, and room for sliding cuts had made the stretches short. **So stretches from disk are halved between machines,** unless a step waits for a sum or `--max-recompute` is under 1.5. The plain
+schedule could take a stretch of that length too, but would then repeat half of it once more with nothing saved, which cost 8 to 15% of the reverse pass.
 
-It is worth another trial if the stages become much quicker than memory. AVX-512 was not timed.
+`Cursor::is_hollow` says which states keep only their numbers. A lone block stores every state. The count of repeated steps leaves out those inside reversed steps, and `plan` names them.
+
+For a lone block it is worth another trial if the stages become much quicker than memory. AVX-512 was not timed.

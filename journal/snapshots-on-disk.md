@@ -23,7 +23,7 @@ These are the planner's counts for the main job, unless they say otherwise.
 | One machine, as before | 182 | | 1.15 |
 | **One machine, with the least disk** | 182 | 6.2 GiB | **0.99** |
 
-Between machines the stretches are even, though that takes more disk. There are three reasons.
+Between machines the stretches were made even, though that takes more disk. There are three reasons.
 
 - A stretch is a whole number of forward and of reversed batches. A short batch costs a crossing, and makes [the packer](wire.md) forget its past.
 - A stretch begins between two batches, since a loop's first step now has a multiple of 8 for its number. Repeats that need the network then cross six times in 48 steps, and not seven.
@@ -37,8 +37,8 @@ The price is that a job which loses a disk in its first pass has nothing in memo
 
 ## How it works
 
-**Writing** (`blocks/src/shelf.rs`). The block holds the state's fields for one period, in the room of a snapshot that the first pass has yet to store. Each batch of that period gets one job, which
-writes its share of the rows. So no job is long, and no lane wants the memory before it has been written. One job for the whole state would hold up its batch, and so the caller's window. Many at once would
+**Writing** (`blocks/src/shelf.rs`). The block holds the state's fields for one period, in the room of a snapshot that the first pass has yet to store. Each batch of that period writes
+its share of the rows. So no job is long, and no lane wants the memory before it has been written. One job for the whole state would hold up its batch, and so the caller's window. Many at once would
 all wait for the file's lock.
 
 **The label** (`runtime/src/rank/block/shelf.rs`) has the state's other numbers, the checksums of its bands, and two witnesses: of the state, and of the one before it. It is written once their rounds
@@ -64,6 +64,18 @@ added 0.6 ms each way. The job had 4,000 steps and 67 MiB for each of 64 ranks, 
 
 So the reverse pass gained 1.08 to 1.15. The first pass lost 11% and 2%, and once gained 9%. The system's cache held all the snapshots. **No job was timed on a disk that had to keep up.**
 
+## On real machines
+
+With stretches of about 50 steps, the snapshots took a fifth of the first pass's processor time on 32 machines, and the log 8%. Fresh pages of the system's cache cost 6 ns a byte there, which is three
+times my estimate. A step took 2.6 to 3.1 ms, against 1.7 to 2.1 in a plain forward run. Lanes also waited for writes, since they took a state's buffers as soon as its last job was *queued*.
+
+These changes followed. None has been timed.
+
+- Stretches store [every second state](every-second-state.md), and so are twice as long. They are now whole reversed batches long, but need not be whole forward ones.
+- Only the groups that are right go to disk. By their areas that is a fifth less.
+- Each band of 256 KiB is a job. Those jobs follow one another, as the log's do, and in the first pass both come after all lanes. In reverse they go by age, since no thread may be idle there.
+- A forward step takes a buffer that is being written only if memory has no other.
+
 ## The caller's waits
 
 A temporary line noted each wait of one block's caller, in a job of 2,400 steps on four nodes with 48 snapshots on disk and checkpoints on. Between the turn and the last step, the queue was 96 batches deep
@@ -75,7 +87,6 @@ state has a witness from the first pass, it vouches for those that it was made f
 
 ## What was not kept
 
-- **Storing every second state** has [its own page](every-second-state.md).
 - **Repeats that need the network, before the adjoint.** Four blocks with `--disk 0` behind far relays took 5.43, 5.33 and 5.98 s in reverse, against 5.32, 5.11 and 5.71 with those repeats last. To rank
   them *with* the adjoint would change next to nothing: among equals the oldest job goes first, and a stretch's repeats are queued after the adjoint beside which they run. Those blocks kept their cores
   busy, so machines that mostly wait may differ.
@@ -87,6 +98,7 @@ state has a witness from the first pass, it vouches for those that it was made f
    disk, but snapshots do not.
 2. Room for sliding cuts is taken from the snapshots, and so shortens the stretches. A slot on disk is as long as the largest box, and the plan counts all of it against the disk's room, though the file
    has holes. Slots that are dealt out as they are written would not.
-3. A state on disk has its halos, which are a third of it. Packing it as a checkpoint is packed would halve the rest.
+3. Packing a state as a checkpoint is packed would halve its bytes. Writing past the system's cache would spare its fresh pages. The planner still prices those at 1.5 ns a byte.
 4. A job that is short enough to repeat each step once from memory has stretches that shrink, and end inside batches.
-5. A block that loses a state makes all blocks do without it. With their logs, only that block would have to repeat more.
+5. A reversed step that writes or checks a total, such as a gradient for the tide, still [waits for it](sums.md). The coastal model's usual gradient has none.
+6. A block that loses a state makes all blocks do without it. With their logs, only that block would have to repeat more.

@@ -214,17 +214,18 @@ impl Cursor {
         let (top, from) = (from, durable.map_or(from, |&state| state.max(from)));
         let to = disk.within(from + 1..self.end).next_back().filter(|_| self.holding.can_write)?;
         let each = Schedule::repeats_in_stretch(disk.period, snapshots - 1);
-        let later = (to - from - 1) / disk.period;
-        let with_disk = (to - from)
-            .saturating_add(Schedule::repeats_in_stretch(
-                to - from - later * disk.period,
-                snapshots,
-            ))
-            .saturating_add(later.saturating_mul(each))
-            .saturating_add(Schedule::repeats_in_stretch(self.end - to, snapshots - 1));
-        let is_long = self.end - from > self.in_memory;
-        (is_long || with_disk < Schedule::repeats_in_stretch(self.end - from, snapshots))
-            .then_some((to, Action::Shelve { from: top, to }))
+        let pays_from = |from: u64| {
+            let later = (to - from - 1) / disk.period;
+            let first = Schedule::repeats_in_stretch(to - from - later * disk.period, snapshots);
+            let with_disk = (to - from)
+                .saturating_add(first)
+                .saturating_add(later.saturating_mul(each))
+                .saturating_add(Schedule::repeats_in_stretch(self.end - to, snapshots - 1));
+            with_disk < Schedule::repeats_in_stretch(self.end - from, snapshots)
+        };
+        // A way that repeats steps twice may not keep that state, so the whole is compared too.
+        let pays = pays_from(from) || self.end - from > snapshots && pays_from(top);
+        (pays || self.end - from > self.in_memory).then_some((to, Action::Shelve { from: top, to }))
     }
 
     /// Spares an action all of its steps, or those before the latest durable state. That state
