@@ -26,6 +26,8 @@ false one. A piece that covers the tile of a serial field takes that field's for
 **Updates that miss a tile.** `serial.rs` follows the serial run again without them, once for each set that some tile misses. Formulas then hold on that tile only, and two of them may become one. That is dangerous for
 whatever comes from other ranks: the exchanges of a field before and after its edge is set look alike from an inner tile. So each call's result carries the call's number. At the end a rank's effects get their full formulas back.
 
+**Terms.** A piece may be added to the misfit. Each cell has a random weight, and the ranks' weights must add up to the whole's, so an overlap cannot make up for a gap.
+
 **Blame.** A value whose formula the serial run does not have now loses its form at once. `unproved_at` therefore names the line that differs, where it used to name the misfit's.
 
 **The lift** (`lift/boxes.rs`) writes an edge as a field that is right only in the box where it is set, and the update as a `select`. What the edge takes from the interior is a shift. Its boundary data is a `spread`,
@@ -44,6 +46,6 @@ answer. Each place at which a model could go wrong is then made to, in turn: a w
 
 ## What is left
 
-- A piece cannot be a loop's state, a branch's result, a term, a record or a check. A radiation condition that keeps only its own row from step to step is compared.
+- A piece cannot be a loop's state, a branch's result, a record or a check. A radiation condition that keeps only its own row from step to step is compared.
 - Halos that a model exchanges itself are not proved. A message would have to carry its pieces to the rank that receives it, and pieces of several neighbours be joined.
 - `allreduce` of a rank's own row sums rounds by the division, and stays unproved. `grid.sum` with an axis is exact, but blocks do it on a dense copy.

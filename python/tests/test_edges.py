@@ -88,3 +88,22 @@ def test_the_line_to_blame_is_the_one_that_differs():
 
     line = model.__code__.co_firstlineno + 5
     assert eb.trace(model, INPUTS, ranks=4).unproved_at.endswith(f"test_edges.py:{line}")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_work_on_reversed_layers_has_numpys_bits(forward, seed):
+    def write(grid, f, inputs):
+        steps = [
+            lambda x: x[::-1],
+            lambda x: np.cumsum(x, axis=0),
+            lambda x: np.pad(x[1:], [(0, 2), (0, 0), (0, 0)]),
+            lambda x: x * x[1] - f[0],
+            lambda x: np.where(x > 0.5, x, x[::-1]),
+            lambda x: np.pad(np.diff(x, axis=0), [(1, 0), (0, 0), (0, 0)]),
+        ]
+        x = f[::-1]
+        for step in np.random.default_rng(seed).choice(len(steps), 5):
+            x = steps[step](x)
+        return x[::-1]
+
+    np.testing.assert_array_equal(outputs_of(forward, write), write(None, INPUTS["f"], None))

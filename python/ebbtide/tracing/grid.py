@@ -146,7 +146,7 @@ class Grid:
         if from_end not in (-2, -1):
             refuse(f"axis {axis} of a field is not y or x. Sum its layers with `field.sum({axis})`")
         sums = self._grid.apply(f"sum along {'yx'[from_end]}", field)
-        return sums if keepdims else np.squeeze(sums, from_end)  # type: ignore[return-value]
+        return sums if keepdims else np.squeeze(sums, from_end)
 
     def min(self, field: Any) -> Array:
         """The least value on the whole grid. In a tie, the first cell gets the derivative."""

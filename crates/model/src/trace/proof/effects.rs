@@ -46,7 +46,9 @@ impl<'a> Listed<'a> {
         let mut counts = FxHashMap::default();
         for (part, line) in self.of(kind) {
             let (formula, share) = part.ok_or(line)?;
-            counts.entry(formula).or_insert(Count { times: 0, share, line }).times += 1;
+            let count = counts.entry(formula).or_insert(Count { times: 0, share, line });
+            (count.share == share).then_some(()).ok_or(line)?;
+            count.times += 1;
         }
         Ok(counts)
     }
@@ -165,7 +167,8 @@ impl<'a> Effects<'a> {
                     None => (times, due),
                     Some(Share { own, all }) => (times == due).then_some((own, all)).ok_or(line)?,
                 };
-                found.entry(formula).or_insert((0, all)).0 += part;
+                let (sum, _) = found.entry(formula).or_insert((0, all));
+                *sum = sum.wrapping_add(part);
             }
         }
         let is_met = |formula| found.get(formula).is_some_and(|(part, all)| part == all);

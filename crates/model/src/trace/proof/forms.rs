@@ -271,9 +271,8 @@ impl<'a> Forms<'a> {
                 Op::Custom { forward, .. } => self.block(forward, depth),
                 Op::AddMisfit if crate::trace::own::is_uncompared(inst, self.tables) => {}
                 Op::AddMisfit if self.tables[inst.args[0]].elements() > 0 => {
-                    let whole = self.whole(inst.args[0]).map(|formula| (formula, None));
-                    let part = || self.subtotal(inst.args[0]).map(|(x, share)| (x, Some(share)));
-                    self.effect(Kind::Term, whole.or_else(part), &inst.args, inst.site);
+                    let part = self.term(inst.args[0]);
+                    self.effect(Kind::Term, part, &inst.args, inst.site);
                 }
                 Op::Record { output, shape, selection } => {
                     let part = self.recorded(inst.args[0], shape, selection);
@@ -302,6 +301,17 @@ impl<'a> Forms<'a> {
                 self.note_loss(out, &inst.args, inst.site);
             }
         }
+    }
+
+    fn term(&mut self, value: Value) -> Option<Part> {
+        let Some(whole) = self.whole(value) else {
+            let subtotal = self.subtotal(value).map(|(formula, share)| (formula, Some(share)));
+            let is_divided = self.placed(value).is_some();
+            return self.piece_of_term(value).filter(|_| !is_divided).or(subtotal);
+        };
+        let formula = self.of(value)?.formula;
+        self.steps.iter_mut().for_each(|steps| steps.terms.push((value, formula, whole)));
+        Some((whole, None))
     }
 
     /// A model may make such rounding grow once it has the total, which only a comparison shows.

@@ -93,7 +93,7 @@ pub(crate) enum How {
     ByGauge { function: u64 },
 }
 
-/// How many a rank has of the gauges, or of the tiles.
+/// How many a rank has of the gauges, or of the tiles, or what its piece of a term weighs.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Share {
     pub own: usize,

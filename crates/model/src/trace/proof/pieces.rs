@@ -5,7 +5,8 @@
 //! arguments are pieces of that one's which lie in line. A piece that is the tile of a field has its
 //! form, and so has one that is all of an array. A value may be several pieces, if only by chance.
 
-use super::forms::{Form, Forms, Layout::*};
+use super::Share;
+use super::forms::{Form, Forms, Layout::*, Part};
 use super::serial::{Guide, Step, key};
 use super::stretches::{self, Along, Axis, Stretch, Take};
 use crate::Tile;
@@ -81,6 +82,36 @@ impl Forms<'_> {
             _ => self.pieces.get(&value)?.iter().find(is_tile)?.formula,
         };
         Some(Form { formula, layout: super::Layout::field(pad) })
+    }
+
+    /// Stands for a term that one rank has whole, such as a section or a prior on boundary data. Each
+    /// element has a random weight, so that the ranks' shares add up only if each is in just one.
+    pub(super) fn piece_of_term(&self, value: Value) -> Option<Part> {
+        let (guide, own) = (self.guide?, self.shape(value));
+        let share = |piece: &Piece, all: &[usize]| {
+            (own.len() == all.len()).then_some(())?;
+            let mut axes = piece.axes.iter().zip(own).zip(all).enumerate();
+            axes.try_fold(Share { own: 1, all: 1 }, |share, (axis, ((held, &own), &all))| {
+                let start = match held {
+                    Some(held) => usize::try_from(held.start).ok()?,
+                    None => (own == all).then_some(0)?,
+                };
+                let is_valid = held.iter().all(|held| *held == Stretch::of(start, own));
+                let weight = |so_far: usize, cells: std::ops::Range<usize>| {
+                    let each = cells.map(|cell| hash((axis, cell)) as usize);
+                    so_far.wrapping_mul(each.fold(0, usize::wrapping_add))
+                };
+                (is_valid && start + own <= all).then(|| Share {
+                    own: weight(share.own, start..start + own),
+                    all: weight(share.all, 0..all),
+                })
+            })
+        };
+        self.pieces.get(&value)?.iter().find_map(|piece| {
+            let mut terms = guide.terms().iter().filter(|term| term.1 == piece.formula);
+            terms
+                .find_map(|&(x, _, term)| Some((term, Some(share(piece, &guide.tables[x].shape)?))))
+        })
     }
 
     /// Sets the form and the pieces of an instruction's result. `made` is its form by the other rules.

@@ -26,6 +26,8 @@ pub(super) struct Step<'a> {
 pub(super) struct Steps<'a> {
     pub list: Vec<Step<'a>>,
     pub formulas: FxHashSet<u64>,
+    /// The whole arrays that it adds to the misfit, each with its formula and that of the term.
+    pub terms: Vec<(Value, u64, u64)>,
 }
 
 pub(super) struct Guide<'a> {
@@ -85,6 +87,10 @@ impl<'a> Guide<'a> {
 
     pub fn steps(&self, key: u64) -> impl Iterator<Item = &Step<'a>> {
         self.by_key.get(&key).into_iter().flatten().map(|&nth| &self.steps.list[nth])
+    }
+
+    pub fn terms(&self) -> &[(Value, u64, u64)] {
+        &self.steps.terms
     }
 
     pub fn view(&self, value: Value, form: Form) -> Option<&Step<'a>> {
@@ -175,15 +181,20 @@ impl<'a> Serial<'a> {
         let mut alike = FxHashMap::<(Kind, u64), (usize, Vec<_>)>::default();
         assert_eq!(local.effects.len(), self.effects().len());
         for (seen, full) in local.effects.iter().zip(self.effects()) {
-            if let Some((formula, _)) = seen.part {
-                alike.entry((seen.kind.clone(), formula)).or_default().1.push(full.part);
+            if let Some((formula, seen_share)) = seen.part {
+                alike
+                    .entry((seen.kind.clone(), formula))
+                    .or_default()
+                    .1
+                    .push((seen_share.is_none(), full.part));
             }
         }
         let mut full = |Effect { kind, part, .. }: &Effect| {
             let (formula, share) = (*part)?;
             let (turn, parts) = alike.get_mut(&(kind.clone(), formula))?;
-            let (formula, whole) = parts[std::mem::replace(turn, *turn + 1) % parts.len()]?;
-            (share.is_some() == whole.is_some()).then_some((formula, share))
+            let (was_whole, full) = parts[std::mem::replace(turn, *turn + 1) % parts.len()];
+            let (formula, whole) = full?;
+            (was_whole == whole.is_none()).then_some((formula, share))
         };
         effects.iter_mut().for_each(|effect| effect.part = full(effect));
     }

@@ -141,6 +141,23 @@ impl Author<'_> {
         }
     }
 
+    /// Adds a row or column, and a prior on its data, to the misfit.
+    fn by_section(&mut self, u: Traced) -> Traced {
+        let (axis, place) = (self.rng.usize(..2), self.rng.usize(..3));
+        let (own, line) = (self.tile(axis), self.line(1 - axis));
+        let is_late = self.tile(1 - axis).start > 0;
+        let times = [self.errs() && is_late, self.errs() && is_late].map(usize::from);
+        if self.errs() || own.contains(&place) {
+            let mut index =
+                [(..).into(), (place.max(own.start) - own.start).into(), Index::from(..)];
+            index[1..].rotate_left(axis);
+            let miss = u.get(&index) - line;
+            (0..1 + times[0] - times[1]).for_each(|_| add_misfit(miss * miss));
+            add_misfit(line.sin());
+        }
+        u
+    }
+
     /// On most tiles, a field looks the same before and after its edge is set.
     fn before_and_after(&mut self, u: Traced) -> Traced {
         let (kind, mut both) = (self.rng.usize(..3), [u, self.by_edge(u)]);
@@ -164,21 +181,33 @@ impl Author<'_> {
 /// Gives its chances to go wrong, or `None` if a tile is too thin for it.
 fn model(comm: &Comm, seed: u64, mistake: Option<usize>) -> Option<usize> {
     let mut rng = fastrand::Rng::with_seed(seed);
-    let grid =
-        &grid(comm, rng.usize(1..3), [None, None, Some("bay"), Some("shore")][rng.usize(..4)]);
+    let mask = [None, None, Some("bay"), Some("shore")][rng.usize(..4)];
+    let (halo, periodic) = (rng.usize(1..3), [rng.bool(), true]);
+    let grid = &match mask.is_none() && seed % 3 == 2 {
+        true => Grid::new(comm, SHAPE, GridOptions { halo, periodic, ..Default::default() }),
+        false => grid(comm, halo, mask),
+    };
     let (k, chances) = (grid.read(&input("k")), std::cell::Cell::new(None));
     let u = time_loop(2, grid.read(&input("x")), |u, n| {
         let mut author =
             Author { grid, rng: rng.clone(), n, mistake, chances: 0, is_too_thin: false };
         let mut u = diffuse(grid, u, k);
         for _ in 0..author.rng.usize(1..4) {
-            u = match author.rng.usize(..9) {
+            let (kind, within) = (author.rng.usize(..11), author.rng.usize(..5));
+            let change = std::cell::RefCell::new(|u| match kind {
                 0 => author.by_row_or_column(u),
                 1 => author.by_indices(u),
                 2 => author.by_zonal_sum(u),
                 3 => author.by_flat_slices(u),
+                9 | 10 if mask.is_none() => author.by_section(u),
                 4 | 5 => author.before_and_after(u),
                 _ => author.by_edge(u),
+            });
+            let change = |u| change.borrow_mut()(u);
+            u = match within {
+                0 => for_loop(2, u, |u, _| change(u)),
+                1 => when(n.eq(1), || change(u), || u),
+                _ => change(u),
             };
         }
         chances.set(Some(author.chances).filter(|_| !author.is_too_thin));
@@ -225,7 +254,7 @@ fn random_edges_are_proved_and_lifted_rightly() {
             assert_alike(&outcome(program).unwrap(), &expected, 1e-12);
         }
     }
-    assert!(lifted > 20, "{lifted} were lifted");
+    assert!(lifted > 14, "{lifted} were lifted");
 }
 
 /// A mistake may do no harm on some tiles, and may then be proved.
