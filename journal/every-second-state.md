@@ -28,6 +28,9 @@ The other gain is memory, since a stretch can be twice as long. I first left it 
 was dear, and room for sliding cuts had made the stretches short. **So stretches from disk are halved between machines,** unless a step waits for a sum or `--max-recompute` is under 1.5. The plain
 schedule could take a stretch of that length too, but would then repeat half of it once more with nothing saved, which cost 8 to 15% of the reverse pass.
 
+A job of 3,000 steps on four nodes sent 1,462 and 1,458 MB with halved stretches, and 1,365 MB with whole ones and a larger budget. The cause was not found. Perhaps the first state that a batch makes
+again needs one more cell than the stored halo has.
+
 `Cursor::is_hollow` says which states keep only their numbers. A lone block stores every state. The count of repeated steps leaves out those inside reversed steps, and `plan` names them.
 
 For a lone block it is worth another trial if the stages become much quicker than memory. AVX-512 was not timed.
