@@ -62,10 +62,8 @@ stops at its own boundary every time.
 
 ## What is next
 
-1. A checkpoint of the first pass still waits for one round, since its ledger must have every earlier step's records. If a step writes to the ledger only in its lagging block, the save could take the
-   ledger when that block reaches the boundary. Workers also hold their callers while they agree on a boundary, though queued work goes on.
-2. An epoch that resumes in reverse has no samples from the first pass, and waits once in each stretch. It could store those of the steps that it repeats for the first time (`Recomputation::is_new`),
-   with room for them in the account. A job with no log waits likewise, as does a lone block.
+1. A checkpoint of the first pass [now waits for no round](survivors.md#checkpoints-and-progress), unless its lagging block queues work on fields.
+2. An epoch that resumes stores the samples of the steps that it repeats for the first time, and so waits only once for each anchor. A job with no log waits once in each stretch, as does a lone block.
 3. A reversed step still waits for a total that it checks or writes: the alarms of the plain adjoint, and the gradient for a streamed number such as the tide. Reversed steps need a lagging block.
 4. A block that alone finds a bad value in a record runs the checks of all closed rounds first, but not those of the last 20 steps or so. If one of those would fail, several blocks report the record
    where one reports the check. The read should count its bad values in a round, as a check does.

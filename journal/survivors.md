@@ -45,11 +45,28 @@ Its weakness is that it lives on idle time. Real machines had 57% in reverse, an
 |---|---|
 | **Early sweeps** (`schedule/src/early.rs`). The cursor's own actions for the next anchor run sooner, in pieces between reversed steps. Repeats that are new store their samples, so reversed steps wait for no round. | A resumed reversed step took 7.1 ms, where it took 9.3 beside it. The two losses above added 29.3 and 18.7 s. |
 | **A halo that was just logged is awaited,** and not fetched again. A round was sure only after 112 batches or more, so three stretches in seven crossed the network twice. The packer's past also outlasts repeats from the log. | With early sweeps, 6.5 ms against 8.6 for neither. It was not timed alone. |
+| **Early sweeps have buffers of their own,** so that no repeat waits for their crossings, and an anchor is loaded while the queue goes on. | With all of the above, and the same six machines after a worker was killed, 5.7 ms against 5.8 before the kill. The build before took 6.6 and 7.0, in runs whose first pass was also a third slower, so its own gain is not known. |
 | **A silent machine is given up sooner with no spare.** It gets the time that it would get beside a spare, and its part of 10 s, which is how long a false alarm leaves a job without it. | By the time-outs, 1.9 s on 32 machines and 2.4 on 12, in place of 4. The simulation holds it under 2.6 s, and pauses of 1.5 s cost nothing. Jobs on up to four machines wait as before. |
 | **Checkpoints that stop no block,** below | Side by side with a job that took none, the first pass was 8 and 6% slower, where it had been 17 and 11%. Those had one every 2 s, at a load of 80. |
 
-An early sweep takes its room from the schedule: 7 snapshots if there is a disk level, and else as many as the longest gap between anchors needs, up to a quarter. A gap that needs more is swept early
-only in part.
+An early sweep takes its room from the schedule. That is one snapshot if there is a disk level, and else as many as the longest gap between anchors needs, up to a quarter. A gap that needs more is swept
+early only in part.
+
+## What a loss costs now
+
+**The aims are missed, and no real machine has been lost under this code.** The job had 2,400 steps, its own pace of checkpoints and no spare, and took 29.0 s unbroken. One node was frozen 600 steps into
+its reverse pass.
+
+| Detecting | Starting, with the first sweep | Redoing | Afterwards | Added, s |
+|---|---|---|---|---|
+| 3.4 | 2.2 | 2.3 | 1.3 | 9.2 |
+
+That is counted from the step of the loss. With the sweep that ended just in time, described below, it was 9.9 s. One machine of six gets 1.4 s longer than one of 32, and is a sixth of the work. Real checkpoints take longer, so the main job will redo more.
+
+Twelve nodes and a spare lost one every 8 s, behind the same relays, at e2d51d4a. They kept 0.58 of their pace in the first pass and 0.44 in reverse, where the aim is 0.7. The run was ended after a minute. Each loss took about 1.7 s to
+detect, 1.7 to start and 0.9 to redo. A loss every 4 s was not tried.
+
+A notice spares the detecting and most of the redoing, and so should add about 3 s. It was not timed. A single machine that joins does not move so short a job.
 
 ## Checkpoints and progress
 
@@ -67,3 +84,24 @@ lead added its rest to that wait, which is about 2 s in the main job's reverse p
 
 - **One early sweep at a time.** After a short gap between anchors, the next sweep had a few reversed steps to hide behind, and the reversal waited for 1,241 repeats. Sweeps now follow one another as far as they have room.
 - **Leaving the disk level to the count of repeats.** Memory alone repeats fewer steps for any gap of up to 10,000, so the cursor chose it, and the early sweep had no room.
+- **Seven snapshots for early sweeps.** The main job's stretches came to leave only one, so each would have fallen in two, at the price of one crossing in eight. A sweep's last state now waits on disk.
+- **A sweep that ends just in time.** The queue ran dry at each anchor, where the caller waited for that last state. The sweep that is due next now gains a batch with each piece.
+- **Checkpoints that fell in step with that wait.** Four in six became anchors of a stretch that was about to be reversed, and 10 s passed with none to resume from. Blocks that wait where a stretch
+  begins now save the next reversed step.
+- **A boundary that had been passed.** A block that had stood still for 0.3 s proposed it, and saved the next. The blocks' digests then differed, which cost an epoch and no bit.
+
+## What is next
+
+1. **Destroy one of 32 real machines,** in each pass, and give one notice. All below depends on whether early sweeps still hide once the machines idle less.
+2. **Redoing** is half the time between two checkpoints in reverse, which real machines should now have about 5 s apart. They cost what the pacing guesses, a third of the time that they take to store.
+   Sending them evenly, at a rate that queues no halo, might halve that.
+3. **Starting.** A block fetches the first piece of each shard in turn, for the fixed part and again for the rest. Its node could fetch them all while the worker starts. The store also repairs the lost
+   machine's anchors at full speed just then, over the links of its two neighbours.
+4. **The controllers' leader** still takes 4 to 5.5 s to be missed.
+5. **If early sweeps show,** only the lost area should be swept, and this is the design for it.
+   - The node lends the file of snapshots, as it does the log's. A new epoch gets the old itinerary, reads the labels, and moves each snapshot from its old owners, as a slid cut does.
+   - Each block also logs the packed messages that it sends, by step, field and area. That is a quarter more log. A packer forgets its past at each anchor, and the rounds' results are logged too.
+   - One more worker, on an idle machine or beside a smaller box, stands in for the lost block. It sweeps from each anchor with its neighbours' logs for halos, waits for nobody, and supplies that
+     block's snapshots. That is a fifth of one machine, and leaves 11% more work in place of 41%.
+   - Early sweeps stay, for any stretch whose snapshot or log is damaged or gone.
+6. **A notice in under 1 s** needs that too, since a machine cannot hand over 3 to 6 GB in 5 s. Its cells could go by a slid cut, but the epoch must then outlive one of its seats.

@@ -95,9 +95,11 @@ impl Early {
         } else if is_turn && cursor.depth() + PASSING <= cursor.snapshots() {
             let reversed = std::mem::take(&mut self.reversed);
             let room = self.room - self.sweeps.iter().rev().skip(1).map(|it| it.held).sum::<u64>();
+            // The next that is due gains on the reversal, or the queue would wait for its last piece.
+            let least = reversed + u64::from(self.sweeps.len() == 1);
             if let Some(sweep) = self.sweeps.back_mut() {
                 let pace = sweep.steps().div_ceil((cursor.end() - sweep.due).div_ceil(reversed));
-                self.ready = sweep.piece(pace.max(reversed), self.rhythm, room);
+                self.ready = sweep.piece(pace.max(least), self.rhythm, room);
             }
         }
     }

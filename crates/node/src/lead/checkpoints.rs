@@ -175,6 +175,10 @@ impl Lead {
         let capture = Capture {
             from: from.map(|from| match from.is_reverse() {
                 false if !is_last => Boundary(from.next_resumable().0.next_multiple_of(stride)),
+                // Blocks often wait where a stretch begins, which does not tell how long that is.
+                true if are_blocks && number > 1 && from.state() == Some(1) => {
+                    from.next_resumable()
+                }
                 true if !is_last && !self.are_repeats_ending(from, number) => from,
                 _ => from.next_resumable(),
             }),
