@@ -39,6 +39,8 @@ fn any_anchors_and_any_disks_give_the_interpreters_bits() {
             let (speeds, snapshots) = ([1.0, 1.0 + dice.below(3) as f64], 12 + dice.below(20));
             let (mut job, period) = match dice.below(5) {
                 period @ (1 | 2) => (logged(&case, &speeds, snapshots), period as usize),
+                // Such stretches keep only every second state.
+                3 => (shelved(&case, &speeds, snapshots, 2 * snapshots - 6 - dice.below(4)), 1),
                 _ => (shelved(&case, &speeds, snapshots, 1 + dice.below(16)), 1),
             };
             job.plan.division = job.plan.division.map(|division| division.with_period(period));
@@ -57,7 +59,7 @@ fn a_reversal_stops_for_late_sums_only_near_its_anchors() {
     let case = Model::plain([60, 90], 1200).case();
     let (expected, case) = (bits(&case.outcome().unwrap()), case.compiled());
     let (shelf, [_, from]) = interrupted(&case, 1190, 300);
-    for job in [logged(&case, &[1.0; 3], 60), shelved(&case, &[1.0; 3], 60, 48)] {
+    for job in [logged(&case, &[1.0; 3], 60), shelved(&case, &[1.0; 3], 27, 48)] {
         let (outcome, stalls) =
             withholding_from(&case, &job, (2, 0), &volumes(&job), None, Some((&shelf, from)));
         assert_eq!(bits(&outcome.unwrap()), expected);
