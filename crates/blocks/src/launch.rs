@@ -112,7 +112,8 @@ impl Block {
 
     /// With no chain, it is the one that will be free soonest.
     pub(crate) fn buffer_for(&self, chain: Option<Chain>, layers: usize) -> Buffer {
-        self.pool.take(self.layout.capacity * layers, chain, (self.ended, self.room_bytes))
+        let room_bytes = self.room_bytes.saturating_sub(self.moving_bytes);
+        self.pool.take(self.layout.capacity * layers, chain, (self.ended, room_bytes))
     }
 
     pub(crate) fn progress(&mut self, first_row: i32) -> Arc<Progress> {

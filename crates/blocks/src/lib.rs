@@ -134,6 +134,8 @@ pub struct Block {
     /// What the pool may hold while any of that is spare, and what it does hold.
     room_bytes: usize,
     pool_bytes: usize,
+    /// The part of that room which only moves take, unless nothing else is left.
+    moving_bytes: usize,
     tuning: Tuning,
     queue: Queue,
     /// Whether its steps are.
@@ -212,6 +214,7 @@ impl Block {
             pool,
             room_bytes: usize::MAX,
             pool_bytes: 0,
+            moving_bytes: 0,
             tuning,
             queue,
             is_reverse,

@@ -78,6 +78,11 @@ impl Block {
         }
     }
 
+    /// Keeps repeats from filling all of its room. A move would then pass that, and drain the queue.
+    pub fn keep_for_moves(&mut self, bytes: usize) {
+        self.moving_bytes = bytes;
+    }
+
     /// What is queued from now on runs in this division, until the next step begins.
     pub fn enter(&mut self, id: DivisionId) {
         if id != self.layout.division {

@@ -98,11 +98,11 @@ impl Summary {
         };
         // A move takes all that a checkpoint would hold, in new buffers and in messages.
         let may_slide = division.as_ref().is_some_and(|division| division.may_slide());
-        let moving_bytes = if may_slide { 2.0 * self.accounts[0].checkpoint_bytes() } else { 0.0 };
+        let moving_bytes = if may_slide { self.accounts[0].checkpoint_bytes() } else { 0.0 };
         let account = |is_first, others: usize, share, thrift| {
             let own = self.account_of(is_first, others, share, thrift);
             let own = own.with_more((1 + others) as f64 * (rings(thrift) + lead_bytes(thrift)));
-            let own = own.with_more(share * moving_bytes);
+            let own = own.with_more(2.0 * share * moving_bytes);
             if thrift == Thrift::None { own.with_queue(period) } else { own }
         };
         let (disk, mut behind) = divided.disks(&pooled);
@@ -150,8 +150,12 @@ impl Summary {
             let dense = account(block == 0, 0, 0.0, thrift);
             let queues = if thrift == Thrift::None { period } else { 0 };
             let parts = (share * self.accounts[0].handed_bytes(queues)) as u64;
-            let field_rooms =
-                rooms(load.bytes.saturating_sub(parts), &dense.needs(windows, false), &schedules);
+            let moving_bytes = (share * moving_bytes) as u64;
+            let field_rooms = rooms(
+                load.bytes.saturating_sub(parts + moving_bytes),
+                &dense.needs(windows, false),
+                &schedules,
+            );
             let queue_bytes = (own.handed_bytes(queues) - own.handed_bytes(0)) as u64;
             let rank = Rank(block);
             job.pieces.push(Piece {
@@ -159,6 +163,7 @@ impl Summary {
                 load,
                 snapshot_bytes,
                 field_rooms,
+                moving_bytes,
                 queue_bytes: queue_bytes + unawaited_bytes,
                 unawaited_bytes,
                 ..whole.clone()

@@ -156,6 +156,8 @@ pub struct Piece {
     pub(crate) snapshot_bytes: Vec<u64>,
     /// By phase, what a block's other arrays leave for its fields, in the first pass and in reverse.
     pub(crate) field_rooms: Vec<[u64; 2]>,
+    /// The part of those that is for the new buffers of a move.
+    pub(crate) moving_bytes: u64,
     /// What the dense arrays of a block's queue may take.
     pub(crate) queue_bytes: u64,
     /// The same for the results of its repeats that no step has waited for.
@@ -336,6 +338,7 @@ impl Summary {
             keeping_bytes: accounts[class(rank)].keeping_bytes(windows) as usize,
             snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),
             field_rooms: Vec::new(),
+            moving_bytes: 0,
             queue_bytes: 0,
             unawaited_bytes: 0,
             fingerprint: compiled::hash(&(rank, self.hashes[class(rank)], &members[rank])),

@@ -69,6 +69,7 @@ impl OnBlock {
         engine.count_busy_time(counters.helped_ns.clone());
         engine.keep_to(counters.pace.clone());
         engine.lend(piece.lent_bytes as usize);
+        engine.keep_for_moves(piece.moving_bytes as usize);
         engine.set_queue_room(piece.queue_bytes as usize);
         engine.set_lead(plan.windows.lag as usize);
         Self {
