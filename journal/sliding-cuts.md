@@ -29,7 +29,6 @@ None of these was timed.
 |---|---|
 | Buffers of each division's own length | Each move in reverse would drain the queue, and fault in a whole stretch's memory afresh. |
 | Moves only at snapshots | It would tie the balancer to every schedule, to save one crossing for each move. |
-| A second copy of each moved field | It would save two of the three moves that fixed fields make at each retraced cut, but needs a rule for which fields are fixed. |
 | Checksums in the present division | A checkpoint looks at old snapshots, and would move each there and back. A checksum goes to its field. |
 | Inputs for the whole frame on every machine | A streamed field would cost every machine all of it. If a loop reads one, cuts stay near their planned places, and each machine gets that range. |
 
@@ -41,6 +40,18 @@ None of these was timed.
 - **Room for sliding made a job repeat steps** that had repeated none, since the planner prices fresh memory, and the simulation then damaged its log. Such a job now gets only room that costs no repeat.
 - **Margins were free in the simulation,** and its balancer and ratings then disagreed with its clock. It now charges them, at a rate that leaves four even blocks their time.
 - **A tree that is cut for unequal weights** may have a cut along x, which on a narrow grid cannot slide finely. One seed then took 504.5 s in place of 481.5. The tree for like blocks is tried first.
+
+- **A block that stood still proposed the boundary that it had just passed,** and saved the next one. The short lead made that common. Blocks then found that they had diverged, and the job started again,
+  which the scenes with faults took for one more recovery. The simulation now fails on any divergence.
+
+## What a move costs in reverse
+
+On 32 real machines each retraced cut cost about a second. A scratch build forced a move every 200 steps of the coastal model, on four local nodes with 256 x 256 cells, and noted each.
+
+- **The first guess was wrong.** Repeats fill the pool, so a move's buffers might pass its room and drain the queue. That happened once in 37 moves, at the job's end. The pool now keeps room for moves,
+  and the reverse pass took 11.2 s before that and 11.0 s after, in one run each.
+- **The adjoint's move is large.** It took 116 layers, and all machines wait for it. Of those, 62 were the state and the constants that the repeats had just carried across the same cut. Fields never change,
+  so the block now remembers where the last two moves of repeats took theirs from, and the adjoint finds them there. That halves its move by this count. It was not timed.
 
 ## In the simulation
 
@@ -67,7 +78,7 @@ real machines did not foretell who would be robbed. The forecast also gave 17 ma
 
 ## What is next
 
-1. Keep a second copy of fixed fields, if retraced moves turn out to be frequent.
+1. Time a retraced cut again on real machines. The cotangents still cross in one piece, with no past to pack them by. Cuts that move less for one machine's change would shorten that.
 2. Repeats in an abandoned division write a new log, which nothing reads if each step is repeated only once.
 3. A resumed epoch starts from ratings, and not from the last epoch's cuts.
 4. A status has only the present attempt's times, and the page draws no map of the division.

@@ -136,6 +136,8 @@ pub struct Block {
     pool_bytes: usize,
     /// The part of that room which only moves take, unless nothing else is left.
     moving_bytes: usize,
+    /// Where the fields lay that the last two moves of repeats took.
+    formers: [Vec<queue::Former>; 2],
     tuning: Tuning,
     queue: Queue,
     /// Whether its steps are.
@@ -215,6 +217,7 @@ impl Block {
             room_bytes: usize::MAX,
             pool_bytes: 0,
             moving_bytes: 0,
+            formers: Default::default(),
             tuning,
             queue,
             is_reverse,

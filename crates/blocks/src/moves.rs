@@ -12,6 +12,7 @@ use crate::launch::jobs_of;
 use crate::margin::Margin;
 use crate::memory::{Buffer, Line};
 use crate::order::{Order, Progress, Wait, Wave};
+use crate::queue::Former;
 use crate::sinks::Sink;
 use crate::strips::Route;
 use crate::tiling::pieces;
@@ -102,10 +103,21 @@ impl Block {
     /// Adds the jobs that move those of a batch's inputs which lie in other divisions.
     pub(crate) fn move_in<'a>(&mut self, inputs: impl Iterator<Item = &'a Field>) -> Vec<Job> {
         let (mut foreign, mut jobs) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let (here, mut left) = (self.layout.division, Vec::new());
         for field in inputs {
-            if let Some(id) = field.division().filter(|&id| id != self.layout.division) {
-                foreign.entry(id).or_default().push(field);
+            let Some(id) = field.division().filter(|&id| id != here) else { continue };
+            left.push(field.as_former());
+            let is_it = |former: &mut Former| former.is_of(field, here);
+            match self.formers.iter_mut().find_map(|all| all.extract_if(.., is_it).next()) {
+                Some(former) => field.return_to(former),
+                None => foreign.entry(id).or_default().push(field),
             }
+        }
+        // The adjoint comes back across each cut that the repeats pass, for the same state and constants.
+        if !left.is_empty() {
+            let is_repeat = self.has_turned && !self.is_reverse;
+            let last = std::mem::take(&mut self.formers[1]);
+            self.formers = if is_repeat { [last, left] } else { Default::default() };
         }
         for (nth, fields) in (1..).zip(foreign.values()) {
             self.move_from_one(fields, nth << u32::BITS, &mut jobs);

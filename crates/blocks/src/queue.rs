@@ -10,7 +10,7 @@ use ebbtide_ir::{Array, Fused};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 /// A value on every computed cell. It is stored only if a copy of this outlives its batch's queue.
 #[derive(Clone)]
@@ -32,7 +32,29 @@ struct Handle {
     name: OnceLock<Name>,
 }
 
+/// Where a field lay before a move, which is still right since no field changes.
+pub(crate) struct Former {
+    handle: Weak<Handle>,
+    place: (Arc<Buffer>, Arc<Layout>),
+    halo: Margin,
+}
+
+impl Former {
+    pub fn is_of(&self, field: &Field, division: DivisionId) -> bool {
+        self.handle.as_ptr() == Arc::as_ptr(&field.0) && self.place.1.division == division
+    }
+}
+
 impl Field {
+    pub(crate) fn as_former(&self) -> Former {
+        let (handle, place) = (Arc::downgrade(&self.0), (self.buffer(), self.layout()));
+        Former { handle, place, halo: *self.0.halo.lock() }
+    }
+
+    pub(crate) fn return_to(&self, Former { place, halo, .. }: Former) {
+        (*self.0.place.lock(), *self.0.halo.lock()) = (Some(place), halo);
+    }
+
     pub(crate) fn stored(layers: usize, buffer: Arc<Buffer>, layout: Arc<Layout>) -> Self {
         let (place, (reach, halo, sweep, name)) =
             (Some((buffer, layout)).into(), Default::default());

@@ -7,7 +7,7 @@ use ebbtide_blocks::{
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Library, Source, fuse};
 use fastrand::Rng;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, Mutex, mpsc};
@@ -252,6 +252,11 @@ struct Sender(usize, mpsc::Sender<(usize, usize, Vec<u8>)>);
 impl Post for Sender {
     fn send(&self, to: usize, message: &[u8]) {
         self.1.send((self.0, to, message.into())).unwrap();
+    }
+
+    /// Or a loaded machine would have the balancer add moves of its own.
+    fn cell_s(&self) -> Option<f64> {
+        Some(0.0)
     }
 
     fn is_near(&self, to: usize) -> bool {
@@ -527,6 +532,10 @@ impl Gate {
 }
 
 impl Post for Gate {
+    fn cell_s(&self) -> Option<f64> {
+        self.post.cell_s()
+    }
+
     fn send(&self, to: usize, message: &[u8]) {
         let label = bytemuck::pod_read_unaligned(&message[..16]);
         self.seen.lock().unwrap().push(label);
@@ -658,4 +667,36 @@ fn repeats_go_on_while_the_adjoint_waits_for_another_block() {
         assert_eq!((first, reversed.load(SeqCst)), (again, 22));
         block.finish().unwrap();
     });
+}
+
+#[test]
+fn the_adjoint_need_not_fetch_back_a_state_that_a_repeat_has_moved() {
+    let mut model = Diffusion::new();
+    model.division = model.division.with_leeway(&model.frame, 2.0, false);
+    let areas = Slider::new(&model.frame, model.division.clone()).divide(&[1.0, 2.0]);
+    let moving_batches = on_blocks(&model.division, |mut peers| {
+        let gate = Gate::on(&mut peers, |_| false);
+        let block = &mut model.block(peers);
+        let step = |block: &mut Block, state: Field, n: u64, is_reverse| {
+            block.enter_step(Some(n), is_reverse);
+            model.steps(block, state, n..n + 1, is_reverse)
+        };
+        let forward = |block: &mut Block, state, steps: Range<u64>| {
+            steps.fold(state, |state, n| step(block, state, n, false))
+        };
+        let start = block.fill(Array::scalar(0.1));
+        let at_cut = forward(block, start.clone(), 0..4);
+        block.slide(Decision { areas: areas.clone(), abandoned: Vec::new() });
+        let end = forward(block, at_cut, 4..8);
+        let _turned = step(block, end, 7, true);
+        let at_cut = forward(block, start, 0..4);
+        let _end = forward(block, at_cut.clone(), 4..8);
+        let _back = step(block, at_cut, 3, true);
+        block.drain().unwrap();
+        block.finish().unwrap();
+        let seen = gate.seen.lock().unwrap();
+        HashSet::<u64>::from_iter(seen.iter().filter(|it| it[1] >> 32 == 1).map(|it| it[0]))
+    });
+    // The first block hands cells over in the first pass and in the repeat, and gets none back.
+    assert_eq!(Vec::from_iter(moving_batches.iter().map(HashSet::len)), [2, 0]);
 }
