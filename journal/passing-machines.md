@@ -25,11 +25,15 @@ What rests on a member's being listed gave the conditions for its lapse.
 | It may have the only transcript | Two of those have each piece of one that is up to date. |
 | Controllers that start again wait for its word | It went down after the last moment at which a leader was unsure, or it is drained. |
 | A salvaged node is told of each removal | It answers no call. |
+| Controllers call it, in case it leads a second cluster from an old disk | None. The ledger keeps its address for a day, and they go on calling. The first version overlooked this. |
 | Two copies are required from three members on | Three undrained nodes are up. |
 
 The fifth needs a stamp in the ledger. A leader's own memory would do only for members that it had heard itself, and an election often comes with the loss of many machines.
 A member that was silent at a restart may know more for ever, so it keeps its day. A lost result blocks no lapse, since it is called lost after 5 minutes anyway.
 One page that is lost for good does block all, until its holders' day is over.
+
+The scene `declared return` showed a wait of 5 minutes in about a fifth of its seeds. A lone controller had started while a machine of another life was off, and
+never called that again, so it took it for a silent witness. A leader that is unsure now calls the members that are down.
 
 ## Growing back
 

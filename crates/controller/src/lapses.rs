@@ -6,12 +6,17 @@
 use super::ledger::{Command, DURABLE_COPIES, Ledger, Member, NodeId, Stamp};
 use super::raft::{Raft, pause_as_leader};
 use super::{Controller, Probe, Request};
-use ebbtide_protocol::timeouts::{ABSENCE_NOTED, PROBE_PATIENCE, RESULT_AWAITED};
+use ebbtide_protocol::timeouts::{ABSENCE_NOTED, PROBE_PATIENCE, RESULT_AWAITED, SURVEY_PATIENCE};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
 impl Controller {
+    /// The addresses of those that have lapsed within a day. Former voters among them may lead again.
+    pub fn lapsed(&self) -> Vec<String> {
+        self.ledger.borrow().lapsed.keys().cloned().collect()
+    }
+
     pub(super) async fn let_members_lapse(&self, raft: &Raft) -> Infallible {
         loop {
             pause_as_leader(raft, ABSENCE_NOTED).await;
@@ -24,6 +29,7 @@ impl Controller {
             }
             if self.check_sure().is_err() || !self.holders_of_news().is_empty() {
                 self.doubt_the_absent().await;
+                self.call_the_absent().await;
                 continue;
             }
             let due = self.silent_among(self.due_to_lapse(raft)).await;
@@ -41,6 +47,15 @@ impl Controller {
         if is_news(&self.ledger.borrow()) {
             _ = self.commit(Command::Doubt).await;
         }
+    }
+
+    /// One of another life is not waited for, but only its answer to a call shows that.
+    async fn call_the_absent(&self) {
+        let mut absent = Vec::from_iter(self.ledger.borrow().members.values().cloned());
+        absent.retain(|member| member.down_since.is_some());
+        let patience = SURVEY_PATIENCE * self.slack();
+        let calls = absent.iter().map(|it| self.node.request(&it.address, Request::Ping, patience));
+        join_all(Vec::from_iter(calls)).await;
     }
 
     /// Those that no result waits for any more, and since whose loss all chunks have been repaired.

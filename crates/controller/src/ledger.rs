@@ -78,6 +78,9 @@ pub struct Ledger {
     /// The members that have been down since before this may know more than the ledger.
     #[serde(default)]
     pub doubted: Stamp,
+    /// The addresses of the members that have lapsed, and when, by the time that retention counts.
+    #[serde(default)]
+    pub lapsed: BTreeMap<String, Duration>,
     /// The jobs that have no result.
     pub jobs: BTreeMap<JobId, Job>,
     /// The latest results.

@@ -17,13 +17,15 @@ impl Node {
     pub(super) async fn look_for_rivals(self: Arc<Self>) {
         for round in 0.. {
             sleep(SEARCH_INTERVAL).await;
-            let lost = {
+            let mut lost = {
                 let known = self.known.borrow();
-                let is_voter = self.voters > 1 && known.view.voters.contains_key(&self.me.id);
-                let down =
-                    known.roster.members.iter().filter(|m| is_voter && m.down_since.is_some());
+                if self.voters == 1 || !known.view.voters.contains_key(&self.me.id) {
+                    continue;
+                }
+                let down = known.roster.members.iter().filter(|it| it.down_since.is_some());
                 Vec::from_iter(down.map(|member| member.address.clone()))
             };
+            lost.extend(self.controller.iter().flat_map(|controller| controller.lapsed()));
             let turns = lost.len().div_ceil(ASKED_AT_ONCE).max(1);
             let asked = lost.into_iter().skip(round % turns).step_by(turns);
             let led = self.contacts(asked).await.into_values().filter(|it| it.is_answered);

@@ -92,6 +92,12 @@ fn machines_that_have_left_are_forgotten_and_may_still_return() {
     storm.pass(5 * SETTLING);
     assert_eq!(listed(&mut storm, &user), 4);
 
+    // They might lead a second cluster, which only a call from these controllers would find.
+    let calls = |user: &User| user.network.shared().calls.get(&(0, 7)).copied();
+    let before = calls(&user);
+    storm.pass(SETTLING);
+    assert_eq!(calls(&user) > before, user.controllers > 1);
+
     // Nothing waits for them after a power cut.
     (0..4).for_each(|machine| storm.world.cut_power(machine));
     storm.pass(SETTLING);

@@ -53,6 +53,7 @@ impl Ledger {
         let replaced = |old: &Member| old.id == member.id || old.address == member.address;
         self.take_down(replaced, "restarted");
         self.members.retain(|_, old| !replaced(old));
+        self.lapsed.remove(&member.address);
         self.members.insert(member.id, member);
     }
 
@@ -91,7 +92,8 @@ impl Ledger {
     pub(super) fn lapse(&mut self, members: &BTreeMap<NodeId, Stamp>) {
         let has_stayed_away =
             |it: &Member| it.down_since.is_some_and(|at| members.get(&it.id) == Some(&at));
-        self.members.retain(|_, member| !has_stayed_away(member));
+        let gone = self.members.extract_if(.., |_, member| has_stayed_away(member));
+        self.lapsed.extend(gone.map(|(_, member)| (member.address, self.results.lived)));
         self.members_stamp = self.stamp;
     }
 
@@ -102,6 +104,7 @@ impl Ledger {
         self.absences = self.members.values().filter_map(|m| m.down_since).map(dated).collect();
         let is_recent = |since| lived - self.absences[&since] < ABSENT_MEMBERS_KEPT;
         self.members.retain(|_, member| member.down_since.is_none_or(is_recent));
+        self.lapsed.retain(|_, when| lived.saturating_sub(*when) < ABSENT_MEMBERS_KEPT);
         if self.members.len() != members {
             self.members_stamp = self.stamp;
         }
