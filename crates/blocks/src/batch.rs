@@ -33,6 +33,7 @@ impl Plan {
     pub fn new(
         pattern: &Pattern,
         steps: usize,
+        is_lone: bool,
         (layout, library, tuning): (&Layout, &Library, &Tuning),
     ) -> Self {
         let Needs { margins, span } = Needs::of(pattern, library);
@@ -53,9 +54,9 @@ impl Plan {
                 nodes: pattern.nodes[nodes.clone()].into(),
                 steps: Vec::new(),
             };
-            // Rows that only the next sweep reads should stay in the cache for it.
-            let lasting = made.iter().filter(|&&value| is_kept[value]);
-            let layers = lasting.map(|&value| pattern.layers[value]).sum();
+            // Among several, the next sweep follows so closely that its rows should stay in the cache.
+            let lasting = part.kept.iter().filter(|&&(value, _)| is_lone || is_kept[value]);
+            let layers = lasting.map(|&(value, _)| pattern.layers[value]).sum();
             let streams = layout.field_bytes(layers) > tuning.cached_bytes;
             let plan = SweepPlan::new(&part, library, streams);
             let used = plan.inputs.iter().chain(&plan.results);

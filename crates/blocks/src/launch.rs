@@ -30,9 +30,9 @@ impl Block {
         let mut sweeps = Vec::new();
         exchange.into_iter().for_each(|it| self.exchange(it.into(), &batch.fields, &mut jobs));
 
-        let lanes = self.lanes_wanted(&plan);
+        let lanes = self.lanes_wanted(&plan, self.submitted + 1 - self.ended);
         let mut fields = Vec::from_iter(batch.fields.into_iter().map(Some));
-        let mut works = batch.works.into_iter().enumerate();
+        let (mut works, mut new_pages) = (batch.works.into_iter().enumerate(), Vec::new());
         for Part { nodes, plan, spent } in &plan.sweeps {
             let tiling =
                 plan.tiling((lanes, self.layout.division), || self.tiling(plan, &wanted, lanes));
@@ -48,6 +48,8 @@ impl Block {
                 field(value).house(self.buffer(field(value).layers()), &self.layout);
                 order.replaces(&mut field(value).buffer().uses());
                 homes[value] = field(value).buffer().first();
+                let lines = self.layout.size * field(value).layers();
+                new_pages.extend(field(value).buffer().new_pages(lines));
             }
             // The next sweep can then write over what this one reads, a few rows behind it.
             spent.iter().for_each(|&value| fields[value] = None);
@@ -67,6 +69,9 @@ impl Block {
             sweeps.push(sweep);
         }
         jobs.extend(self.write_behind());
+        for errand in new_pages.into_iter().map(Errand::Populate) {
+            jobs.push(Job { errand, progress: self.progress(0), waits: vec![], turn: 0, end: 1 });
+        }
         // New buffers take no memory until the batch runs.
         self.fit_pool();
         self.threads.submit(jobs, sweeps);
@@ -143,20 +148,49 @@ impl Block {
         } else if self.plans.len() >= MOST_PLANS {
             self.plans.clear();
         }
-        let steps = self.tuning.fused[usize::from(self.is_reverse)];
-        let plan = Plan::new(pattern, steps, (&self.layout, &self.library, &self.tuning));
+        let plan = self.cheapest_plan(pattern);
         self.plans.entry(pattern.clone()).or_insert(plan.into()).clone()
     }
 
-    /// For each sweep. The more sweeps follow one another down the rows, the fewer each needs.
-    fn lanes_wanted(&self, plan: &Plan) -> usize {
+    /// Sweeps of fewer steps move more to and from memory, but have narrower margins and smaller rings.
+    fn cheapest_plan(&self, pattern: &Pattern) -> Plan {
+        let Self { layout, library, tuning, threads, team, .. } = self;
+        let plan = |steps| Plan::new(pattern, steps, team.is_none(), (layout, library, tuning));
+        let cost = |plan: &Plan| {
+            let (lanes, room_bytes) = (self.lanes_wanted(plan, u64::MAX), threads.ring_room());
+            let each = |Part { plan, .. }: &Part| match plan.fits(room_bytes) {
+                true => tiling::cost(layout, &plan.usual, lanes, tuning),
+                false => f64::INFINITY,
+            };
+            plan.sweeps.iter().map(each).sum::<f64>()
+        };
+        let mut steps = tuning.fused[usize::from(self.is_reverse)].min(pattern.steps.len().max(1));
+        let mut best = plan(steps);
+        // Among several, what matters is how soon a row comes through.
+        while steps > 1 && team.is_none() {
+            steps = steps.div_ceil(2);
+            let shorter = plan(steps);
+            if cost(&best) < cost(&shorter) {
+                break;
+            }
+            best = shorter;
+        }
+        best
+    }
+
+    /// For each sweep, while so many batches are running. The more sweeps follow one another down
+    /// the rows, the fewer each needs.
+    fn lanes_wanted(&self, plan: &Plan, batches: u64) -> usize {
         let (threads, sweeps) = (self.threads.count(), plan.sweeps.len().max(1));
         if threads == 1 {
             return 1;
         }
-        // The next batch of one of several waits for the others.
-        let batches = if self.team.is_some() { 2 } else { self.submitted + 1 - self.ended };
-        let together = sweeps << batches.min(self.tuning.followers as u64).ilog2();
+        let most = match self.team {
+            // The next batch of one of several waits for the others.
+            Some(_) => self.tuning.followers.min(2),
+            None => (self.tuning.followers / sweeps).clamp(1, batches as usize),
+        };
+        let together = sweeps << most.ilog2();
         (threads as f64 * self.tuning.tasks_a_thread / together as f64).max(1.0) as usize
     }
 

@@ -91,13 +91,15 @@ use window::Window;
 
 /// The steps of a batch, forward and in reverse.
 pub const SWEEP_STEPS: [usize; 2] = [4, 2];
+/// The same for a lone block, which has no halo to keep within. Longer sweeps move less to and from memory.
+const LONE_STEPS: [usize; 2] = [4, 4];
 /// What a thread's rings usually take at most.
 pub const THREAD_BYTES: usize = 4 << 20;
 /// The most batches of a round, and the steps after which it ends sooner.
 const ROUND_SWEEPS: u64 = 4;
 const ROUND_STEPS: [usize; 2] = steps_of(ROUND_SWEEPS);
-/// The most steps whose dense arrays are queued, forward and in reverse, if all have as many.
-pub const STEPS_QUEUED: [usize; 2] = steps_of(window::LEAST + 1);
+/// The most steps whose dense arrays are queued, for each of the forward period, if all have as many.
+pub const STEPS_QUEUED: usize = steps_of(window::LEAST + 1)[0];
 /// The batches by which the first pass may always lead the last round that has come back. They cover
 /// the window, a round, and a quick way up and down the tree.
 const LEAST_LEAD: u64 = 16;
@@ -167,7 +169,8 @@ pub struct Block {
 impl Block {
     /// The calling thread is one of the `threads`.
     pub fn new(frame: &Frame, library: Arc<Library>, threads: usize) -> Self {
-        Self::tuned(frame, library, threads, Tuning::default())
+        let tuning = Tuning { steps: LONE_STEPS, fused: LONE_STEPS, ..Tuning::default() };
+        Self::tuned(frame, library, threads, tuning)
     }
 
     /// The same with other thresholds, so that tests can give small grids every shape of sweep.

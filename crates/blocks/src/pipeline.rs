@@ -65,7 +65,8 @@ pub struct Call {
     pub fetches: Vec<(usize, bool)>,
     pub rows: Vec<Argument>,
     links: Vec<(usize, usize, [i32; 2])>,
-    work: usize,
+    /// Roughly, its instructions for one group.
+    pub work: usize,
 }
 
 #[derive(Clone, Copy)]

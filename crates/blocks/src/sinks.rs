@@ -58,16 +58,16 @@ pub struct Partial {
 
 /// A sum, and what has yet to be added to it.
 #[derive(Default)]
-struct Terms(ExactSum, Vec<Line>);
+struct Terms(ExactSum, Vec<f64>);
 
 impl Terms {
     #[inline]
-    fn add(&mut self, lines: &[Line]) {
+    fn add(&mut self, terms: &[f64]) {
         let Self(sum, waiting) = self;
-        waiting.extend_from_slice(lines);
-        if waiting.len() * GROUP >= TERMS {
-            waiting.as_flattened().chunks_exact(TERMS).for_each(|terms| sum.add_slice(terms));
-            waiting.drain(..waiting.len() - waiting.len() % (TERMS / GROUP));
+        waiting.extend_from_slice(terms);
+        if waiting.len() >= TERMS {
+            waiting.chunks_exact(TERMS).for_each(|terms| sum.add_slice(terms));
+            waiting.drain(..waiting.len() - waiting.len() % TERMS);
         }
     }
 }
@@ -109,16 +109,19 @@ impl Sink {
                 let (run, mut rest) = (layers / totals, row);
                 for alike in exact.chunk_by(|&a, &b| a & b == !0) {
                     let groups = rest.split_off(..alike.len() * layers).expect("it has them");
-                    for (total, terms) in partial.sums.iter_mut().enumerate() {
-                        if alike[0] == !0 && run == layers {
-                            terms.add(groups);
-                            continue;
+                    if alike[0] != !0 {
+                        for layer in 0..layers {
+                            let line = only(alike[0], &vector.layer(groups, layer));
+                            partial.sums[layer / run].add(&line);
                         }
-                        for group in groups.chunks(layers) {
-                            for layer in total * run..(total + 1) * run {
-                                terms.add(&[only(alike[0], &vector.layer(group, layer))]);
-                            }
-                        }
+                    } else if let [sum] = &mut partial.sums[..] {
+                        sum.add(groups.as_flattened());
+                    } else {
+                        let runs = groups.as_flattened().chunks(run * vector.0);
+                        (0..*totals)
+                            .cycle()
+                            .zip(runs)
+                            .for_each(|(nth, it)| partial.sums[nth].add(it));
                     }
                 }
             }
@@ -154,7 +157,7 @@ impl Sink {
         match self {
             Self::Totals(_, sums) => {
                 for (total, Terms(mut sum, terms)) in partial.sums.into_iter().enumerate() {
-                    sum.add_slice(terms.as_flattened());
+                    sum.add_slice(&terms);
                     sums.lock()[total].merge(&sum);
                 }
             }

@@ -1,6 +1,6 @@
 //! Makes the rows of fields that come from dense arrays.
 
-use crate::area::lanes;
+use crate::area::meet;
 use crate::memory::Line;
 use crate::points::Points;
 use crate::{Area, Layout};
@@ -26,16 +26,22 @@ impl Source {
             Self::Dense(dense, area) => {
                 lines.fill([0.0; GROUP]);
                 let Area { rows, columns } = area.within(&layout.held);
-                for (group, lines) in x.zip(lines.chunks_mut(layers.max(1))) {
-                    let lanes = lanes(group, &columns);
-                    if rows.contains(&y) && !lanes.is_empty() {
-                        let column = group * GROUP as i32 + lanes.start as i32 - columns.start;
-                        let first = (y - rows.start) as usize * columns.len() + column as usize;
-                        for (layer, plane) in dense.chunks(area.cells()).enumerate() {
-                            for (lane, &number) in lanes.clone().zip(&plane[first..]) {
-                                lines.as_flattened_mut()[place(layer, lane)] = number;
-                            }
-                        }
+                let left = x.start * GROUP as i32;
+                let wanted = meet(&columns, &(left..x.end * GROUP as i32));
+                if !rows.contains(&y) || wanted.is_empty() {
+                    return;
+                }
+                let first = (y - rows.start) as usize * columns.len();
+                let first = first + (wanted.start - columns.start) as usize;
+                let (column, row) = ((wanted.start - left) as usize, lines.as_flattened_mut());
+                // The planes lie far apart, so each is read in one run.
+                for (layer, plane) in dense.chunks(area.cells()).enumerate() {
+                    let (numbers, place) =
+                        (&plane[first..][..wanted.len()], |x| place(layer, column + x));
+                    match layout.vector.0 {
+                        2 => deal::<2>(numbers, column, row, place),
+                        4 => deal::<4>(numbers, column, row, place),
+                        _ => deal::<GROUP>(numbers, column, row, place),
                     }
                 }
             }
@@ -54,4 +60,21 @@ impl Source {
             }
         }
     }
+}
+
+/// Copies numbers, which begin at this column, to their places in a row. Whole vectors go at once.
+#[inline(always)]
+fn deal<const LANES: usize>(
+    numbers: &[f64],
+    column: usize,
+    row: &mut [f64],
+    place: impl Fn(usize) -> usize,
+) {
+    let (head, rest) = numbers.split_at(numbers.len().min(column.next_multiple_of(LANES) - column));
+    let (vectors, tail) = rest.as_chunks::<LANES>();
+    for (x, vector) in (head.len()..).step_by(LANES).zip(vectors) {
+        row[place(x)..][..LANES].copy_from_slice(vector);
+    }
+    let ends = (0..).zip(head).chain((numbers.len() - tail.len()..).zip(tail));
+    ends.for_each(|(x, &number)| row[place(x)] = number);
 }

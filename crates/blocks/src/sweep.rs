@@ -62,11 +62,18 @@ impl SweepPlan {
 
     /// Cuts up a tile whose rings alone would not fit in this room.
     pub fn narrowed(&self, Tile { y, x }: Tile, room_bytes: usize) -> impl Iterator<Item = Tile> {
-        let pipelines = || [&self.usual].into_iter().chain(&self.guarded);
-        let fits =
-            |&groups: &usize| pipelines().all(|it| ring_bytes(it.ring_lines(groups)) <= room_bytes);
-        let most = (1..=x.len()).rfind(fits).unwrap_or(1);
-        pieces(x, most).map(move |x| Tile { y: y.clone(), x })
+        let most = (1..=x.len()).rfind(|&groups| self.ring_bytes(groups) <= room_bytes);
+        pieces(x, most.unwrap_or(1)).map(move |x| Tile { y: y.clone(), x })
+    }
+
+    /// Whether the rings of any tile do.
+    pub fn fits(&self, room_bytes: usize) -> bool {
+        self.ring_bytes(1) <= room_bytes
+    }
+
+    fn ring_bytes(&self, groups: usize) -> usize {
+        let pipelines = [&self.usual].into_iter().chain(&self.guarded);
+        pipelines.map(|it| ring_bytes(it.ring_lines(groups))).fold(0, usize::max)
     }
 
     pub fn tiling(&self, key: (usize, DivisionId), make: impl FnOnce() -> Tiling) -> Arc<Tiling> {

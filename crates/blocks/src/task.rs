@@ -20,6 +20,9 @@ use std::arch::x86_64::*;
 use std::ops::Range;
 use std::sync::Arc;
 
+/// The small pages whose addresses share a line of the page table hold so many lines.
+const LINES_MAPPED_TOGETHER: usize = 512;
+
 /// What a task has done that a later one on its tile must not do again.
 #[derive(Default)]
 pub struct Mark {
@@ -53,6 +56,8 @@ struct Fetch {
     layers: u32,
     /// Whether a stage asks for its own columns.
     is_asked: bool,
+    /// Those of that row which are read.
+    lines: Range<usize>,
 }
 
 pub struct Task {
@@ -127,6 +132,7 @@ impl Task {
                 lead: rows.unwrap_or_default()[1] + 1,
                 layers: layers as u32,
                 is_asked,
+                lines: 0..0,
             }
         });
         let (steps, fetches) = (steps.collect(), fetches.collect());
@@ -177,10 +183,7 @@ impl Task {
         let (rotation, mut pointers) = (self.rotation.clone(), Vec::new());
         for turn in self.turn..until {
             self.turn = turn;
-            for &Fetch { home: first, entry, lead, layers, .. } in &self.fetches {
-                self.table[entry as usize] =
-                    home(&self.sweep.layout, first, layers as usize, turn + lead);
-            }
+            self.find_next_rows();
             let (mut arguments, mut fetched) = (&rotation.arguments[..], 0);
             for nth in 0..self.steps.len() {
                 let (own, rest) = arguments.split_at(self.steps[nth].arguments as usize);
@@ -220,20 +223,33 @@ impl Task {
         pointers.extend(entries.iter().map(|&entry| table[entry as usize]));
     }
 
+    /// It also asks for the ends of each. The first use of a page waits for its address to be looked
+    /// up, which in a virtual machine is as slow as memory. Those waits overlap only if they come together.
+    fn find_next_rows(&mut self) {
+        let layout = &*self.sweep.layout;
+        for fetch in &mut self.fetches {
+            let (y, layers) = (self.turn + fetch.lead, fetch.layers as usize);
+            let x = computed(layout, &fetch.area, y, 0);
+            fetch.lines = lines(layout, layers, columns(&fetch.area, &x));
+            self.table[fetch.entry as usize] = home(layout, fetch.home, layers, y);
+        }
+        for Fetch { entry, lines, .. } in &self.fetches {
+            let some =
+                lines.clone().step_by(LINES_MAPPED_TOGETHER).chain(lines.clone().next_back());
+            some.for_each(|at| prefetch(self.table[*entry as usize].wrapping_add(at)));
+        }
+    }
+
     /// Asks for a value's next row, but for the columns that a stage has `asked` for.
     #[inline]
     fn prefetch(&self, fetch: &Fetch, asked: Range<isize>) {
-        let (layout, layers) = (&*self.sweep.layout, fetch.layers as usize);
-        let x = computed(layout, &fetch.area, self.turn + fetch.lead, 0);
-        let [wanted, asked] = [columns(&fetch.area, &x), asked].map(|it| lines(layout, layers, it));
+        let (wanted, asked) =
+            (&fetch.lines, lines(&self.sweep.layout, fetch.layers as usize, asked));
         let row = self.table[fetch.entry as usize];
         for lines in
             [wanted.start..asked.start.min(wanted.end), asked.end.max(wanted.start)..wanted.end]
         {
-            for line in lines.map(|at| row.wrapping_add(at)) {
-                // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
-                unsafe { _mm_prefetch::<_MM_HINT_T1>(line.cast()) }
-            }
+            lines.for_each(|at| prefetch(row.wrapping_add(at)));
         }
     }
 
@@ -302,6 +318,12 @@ impl Task {
         }
         Some(x)
     }
+}
+
+#[inline]
+fn prefetch(line: *mut Line) {
+    // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(line.cast()) }
 }
 
 /// Whether stored rows with so many layers leave while later stages run.

@@ -1,14 +1,18 @@
 //! Cuts a block into the tiles of a sweep's lanes. No choice here changes a bit.
 
 use crate::Layout;
+use crate::margin::Margin;
 use crate::memory::Line;
 use crate::pipeline::Pipeline;
 use crate::sweep::SweepPlan;
+use ebbtide_kernels::rows::GROUP;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 
 /// Roughly, the instructions that it takes to call a stage.
 const CALL_WORK: usize = 300;
+/// And those that take as long as a line on its way to or from memory.
+const LINE_WORK: f64 = 8.0;
 
 /// The thresholds that shape batches, sweeps and lanes. Pairs are for forward and reversed steps.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +26,7 @@ pub struct Tuning {
     pub window: [u64; 2],
     /// The most steps of a sweep.
     pub fused: [usize; 2],
-    /// The most batches that are expected to follow one another down the rows.
+    /// The most sweeps that are expected to follow one another down the rows.
     pub followers: usize,
     /// What each thread adds to the room for rings.
     pub thread_bytes: usize,
@@ -48,8 +52,8 @@ impl Default for Tuning {
             fused: crate::SWEEP_STEPS,
             followers: 4,
             thread_bytes: crate::OWN_RING_BYTES,
-            // Margins cost more than rows that wait in the third-level cache.
-            ring_bytes: (2 * second_level_bytes()).clamp(1 << 20, 2 << 20),
+            // Margins cost more than rows that wait in the third-level cache, while all threads fit there.
+            ring_bytes: (second_level_bytes() + (1 << 20)).min(2 << 20),
             least_groups: 12,
             tasks_a_thread: 2.0,
             least_work: 300_000,
@@ -129,6 +133,27 @@ pub fn extents(layout: &Layout, pipeline: &Pipeline, lanes: usize, tuning: &Tuni
     let groups = groups.max(tuning.least_groups).min(layout.groups);
     let abreast = (layout.size / layout.shape[0]).min(layout.groups).div_ceil(groups).max(1);
     [layout.shape[0].div_ceil(tasks.div_ceil(abreast)).max(overlap), groups]
+}
+
+/// Roughly, the instructions that take as long as a sweep does for one group.
+pub fn cost(layout: &Layout, pipeline: &Pipeline, lanes: usize, tuning: &Tuning) -> f64 {
+    let [rows, groups] = extents(layout, pipeline, lanes, tuning);
+    let whole = [layout.shape[0], layout.groups * GROUP];
+    let cuts = [whole[0].div_ceil(rows) - 1, layout.groups.div_ceil(groups) - 1];
+    let with_margin = |margin: Margin| {
+        let along = |axis: usize, grain: usize| {
+            let sides = margin.0[axis].map(|cells| (cells as usize).next_multiple_of(grain));
+            1.0 + (cuts[axis] * (sides[0] + sides[1])) as f64 / whole[axis] as f64
+        };
+        along(0, 1) * along(1, layout.vector.0)
+    };
+    let work = pipeline.calls.iter().map(|call| call.work as f64 * with_margin(call.margin));
+    let read = pipeline.stored.iter().map(|&value| &pipeline.values[value]);
+    let read = read.map(|it| it.layers as f64 * with_margin(it.margin.unwrap_or_default()));
+    let spilt =
+        pipeline.live_lines().saturating_sub(tuning.ring_bytes / size_of::<Line>() / groups);
+    let lines = read.sum::<f64>() + (pipeline.results().sum::<usize>() + spilt) as f64;
+    work.sum::<f64>() + (CALL_WORK * pipeline.calls.len() / groups) as f64 + LINE_WORK * lines
 }
 
 /// In bands of rows, each cut evenly along its water.

@@ -80,7 +80,7 @@ impl Summary {
     ) -> Result<PlannedJob, Error> {
         let disk_bytes = pooled.disk_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
         let pooled = Options { disk_bytes, networked: false, ..pooled.clone() };
-        let [forward, period] = division.as_ref().map_or([1; 2], |division| division.periods());
+        let period = division.as_ref().map_or(1, |division| division.period);
         let lead_bytes = |thrift| match thrift {
             Thrift::None if seats.len() > 1 => {
                 LEAD_SHARE * self.accounts[0].state_bytes() / seats.len() as f64
@@ -89,11 +89,11 @@ impl Summary {
         };
         let windows = |thrift| {
             let steps = lead_bytes(thrift) / (self.accounts[0].deferred_bytes() + STEP_BYTES);
-            let lag = (steps as u32).min(MOST_LAG).max(WINDOWS.lag * forward as u32);
+            let lag = (steps as u32).min(MOST_LAG).max(WINDOWS.lag * period as u32);
             Windows { lag, ..WINDOWS }
         };
         let rings = |thrift| {
-            let period = if thrift == Thrift::None { forward } else { 0 };
+            let period = if thrift == Thrift::None { period } else { 0 };
             self.ring_bytes.get(period).copied().unwrap_or(0.0)
         };
         // A move takes all that a checkpoint would hold, in new buffers and in messages.
@@ -252,7 +252,7 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
     };
     let (mut inputs, mut queued, mut passing) = (0f64, 0f64, 0f64);
     for Phase { steps, initial, finals, first, lagging, reverse } in phases {
-        let mut note = |block: &Block, steps_ahead: usize| {
+        let mut note = |block: &Block| {
             let handed = |inst: &Inst| match lower_on_fields(inst, tables, sizes) {
                 Some(Kind::Fields(work)) if matches!(*work, FieldWork::Read { .. }) => {
                     part(&inst.outs[0])
@@ -267,14 +267,14 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
                 }
                 _ => 0.0,
             };
-            let at_once = steps.map_or(1, |steps| steps.min(steps_ahead as u64));
+            let at_once = steps.map_or(1, |steps| steps.min(STEPS_QUEUED as u64));
             queued = queued.max(at_once as f64 * worst(block, false, &handed));
         };
-        [first, lagging].into_iter().for_each(|block| note(block, STEPS_QUEUED[0]));
+        [first, lagging].into_iter().for_each(&mut note);
         inputs = inputs.max(stored(initial));
         let mut saved = finals.clone();
         if let Some(reverse) = reverse {
-            note(&reverse.step, STEPS_QUEUED[1]);
+            note(&reverse.step);
             let states = SWEEP_STEPS[1] as f64 * stored(initial);
             inputs = inputs.max(states + stored(&reverse.start.results));
             saved.extend(&reverse.finals);
