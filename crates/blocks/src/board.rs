@@ -5,7 +5,6 @@
 
 use crate::halos::Exchange;
 use crate::lane::Lane;
-use crate::memory::Pages;
 use crate::moves::Staying;
 use crate::order::{END, Progress, Wait};
 use crate::post::Label;
@@ -18,7 +17,6 @@ use std::sync::Arc;
 
 pub enum Errand {
     Lane(Box<Lane>),
-    Populate(Pages),
     /// With its message, once that has come.
     Patch(Arc<Exchange>, usize, Option<Vec<u8>>),
     /// Writing what the patches have brought to disk.
@@ -55,8 +53,6 @@ impl Job {
     pub fn rank(&self) -> Rank {
         let urgency = match &self.errand {
             Errand::Lane(lane) if lane.sweep.is_reverse => Urgency::Reverse,
-            // They must be there before the lanes of their own batch begin.
-            Errand::Populate(_) => Urgency::Reverse,
             Errand::Lane(_) => Urgency::Forward,
             Errand::Patch(..) | Errand::Copy(_) => Urgency::Border,
             Errand::Keep(_, urgency) | Errand::Chore(_, urgency) => *urgency,
@@ -74,7 +70,6 @@ impl Job {
     fn worthwhile(&self) -> i32 {
         match &self.errand {
             Errand::Lane(lane) => self.end.min(self.turn + lane.sweep.tiling.grain),
-            Errand::Populate(_) => self.end,
             Errand::Patch(..) | Errand::Keep(..) | Errand::Chore(..) | Errand::Copy(_) => self.end,
         }
     }

@@ -32,7 +32,7 @@ impl Block {
 
         let lanes = self.lanes_wanted(&plan, self.submitted + 1 - self.ended);
         let mut fields = Vec::from_iter(batch.fields.into_iter().map(Some));
-        let (mut works, mut new_pages) = (batch.works.into_iter().enumerate(), Vec::new());
+        let mut works = batch.works.into_iter().enumerate();
         for Part { nodes, plan, spent } in &plan.sweeps {
             let tiling =
                 plan.tiling((lanes, self.layout.division), || self.tiling(plan, &wanted, lanes));
@@ -48,8 +48,6 @@ impl Block {
                 field(value).house(self.buffer(field(value).layers()), &self.layout);
                 order.replaces(&mut field(value).buffer().uses());
                 homes[value] = field(value).buffer().first();
-                let lines = self.layout.size * field(value).layers();
-                new_pages.extend(field(value).buffer().new_pages(lines));
             }
             // The next sweep can then write over what this one reads, a few rows behind it.
             spent.iter().for_each(|&value| fields[value] = None);
@@ -69,9 +67,6 @@ impl Block {
             sweeps.push(sweep);
         }
         jobs.extend(self.write_behind());
-        for errand in new_pages.into_iter().map(Errand::Populate) {
-            jobs.push(Job { errand, progress: self.progress(0), waits: vec![], turn: 0, end: 1 });
-        }
         // New buffers take no memory until the batch runs.
         self.fit_pool();
         self.threads.submit(jobs, sweeps);

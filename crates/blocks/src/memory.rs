@@ -6,7 +6,6 @@ use memmap2::{Advice, MmapMut};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 
 /// A line of the cache. A group takes one for each of its layers.
@@ -15,8 +14,6 @@ pub type Line = [f64; GROUP];
 const PAGE: usize = 4096;
 /// The lines after which the sets of a second-level cache repeat.
 const SETS: usize = 1024;
-/// The most bytes of one [`Pages`].
-const POPULATED: usize = 8 << 20;
 
 /// Fields that began at one place in their pages would crowd the same sets of the caches.
 fn most_shift(lines: usize) -> usize {
@@ -29,7 +26,7 @@ pub fn footprint(lines: usize) -> usize {
 
 /// Lines that start out as zeros, and take no memory until they are written.
 pub struct Lines {
-    map: Arc<MmapMut>,
+    _map: MmapMut,
     pub first: *mut Line,
 }
 
@@ -44,19 +41,7 @@ impl Lines {
         // Small pages serve too, only more slowly.
         _ = map.advise(Advice::HugePage);
         let first = map.as_mut_ptr().cast::<Line>().wrapping_add(shift % most_shift(lines));
-        Self { map: map.into(), first }
-    }
-}
-
-/// Some bytes of a new buffer. A first write to a huge page stalls its thread for milliseconds, and
-/// every lane behind it too, so a thread that would be idle asks for them sooner.
-pub struct Pages(Arc<MmapMut>, Range<usize>);
-
-impl Pages {
-    /// It changes nothing that they hold, so lanes need not wait for it.
-    pub fn populate(&self) {
-        // If it fails, the first write brings them.
-        _ = self.0.advise_range(Advice::PopulateWrite, self.1.start, self.1.len());
+        Self { _map: map, first }
     }
 }
 
@@ -78,7 +63,6 @@ pub struct Buffer {
     lines: Option<Lines>,
     uses: Mutex<Uses>,
     length: usize,
-    is_new: bool,
     pool: Arc<Pool>,
 }
 
@@ -118,15 +102,14 @@ impl Pool {
             spare.iter().rposition(|(_, it)| chain == Some(Chain::of(it.is_reverse, it.is_early)));
         let is_full = stock.bytes + footprint(length) > room_bytes;
         let other = spare.front().filter(|(_, uses)| is_full || uses.end <= ended).map(|_| 0);
-        let old = own.or(other).and_then(|at| spare.remove(at));
-        let is_new = old.is_none();
-        let (lines, mut uses) = old.unwrap_or_else(|| {
-            stock.count += 1;
-            stock.bytes += footprint(length);
-            (Lines::new(length, stock.count * 397), Uses::default())
-        });
+        let (lines, mut uses) =
+            own.or(other).and_then(|at| spare.remove(at)).unwrap_or_else(|| {
+                stock.count += 1;
+                stock.bytes += footprint(length);
+                (Lines::new(length, stock.count * 397), Uses::default())
+            });
         uses.is_early = chain == Some(Chain::Early);
-        Buffer { lines: Some(lines), uses: uses.into(), length, is_new, pool: self.clone() }
+        Buffer { lines: Some(lines), uses: uses.into(), length, pool: self.clone() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -160,14 +143,6 @@ impl Buffer {
 
     pub fn first(&self) -> *mut Line {
         self.lines.as_ref().expect("it is not dropped").first
-    }
-
-    /// Those under its first lines, if it has not been used before.
-    pub fn new_pages(&self, lines: usize) -> impl Iterator<Item = Pages> {
-        let Lines { map, first } = self.lines.as_ref().expect("it is not dropped");
-        let end = first.wrapping_add(lines).addr() - map.as_ptr().addr();
-        let pages = move |start| Pages(map.clone(), start..end.min(start + POPULATED));
-        (0..if self.is_new { end } else { 0 }).step_by(POPULATED).map(pages)
     }
 }
 

@@ -112,7 +112,6 @@ impl Shared {
         if let Some(spans) = &mut state.spans {
             let (is_reverse, kernels) = match &job.errand {
                 Errand::Lane(lane) => (lane.sweep.is_reverse, lane.sweep.plan.kernels.clone()),
-                Errand::Populate(_) => (false, Arc::default()),
                 Errand::Patch(it, ..) | Errand::Keep(it, _) => (it.is_reverse(), Arc::default()),
                 Errand::Chore(..) => (false, Arc::default()),
                 Errand::Copy(it) => (it.is_reverse, Arc::default()),
@@ -138,7 +137,6 @@ impl Shared {
             Errand::Keep(exchange, _) => exchange.keep(),
             Errand::Chore(chore, _) => chore.run()?,
             Errand::Copy(staying) => staying.copy(),
-            Errand::Populate(pages) => pages.populate(),
             Errand::Lane(_) => {
                 self.follow(thread, job);
                 return Ok(());
