@@ -27,7 +27,7 @@ Only the last was built, so the others have no timings.
 | Lane | A sweep on one tile: a wavefront that any thread advances for a few rows. | Each block |
 | Patch | A block of rows of a border, which is sent, received or read from the log as one job. | All blocks alike |
 
-A sweep has four forward steps or two reversed ones, on strips whose rings fit the cache. The more sweeps follow one another, the fewer bands each is cut into. With one step and one tile it is the
+A sweep has four forward steps or two reversed ones, or on a lone block [as many as are cheapest](round-the-stages.md), on strips whose rings fit the cache. The more sweeps follow one another, the fewer bands each is cut into. With one step and one tile it is the
 prototype. No such choice changes a bit.
 
 **Progress.** Every job publishes the row before which it is done. A lane may go on while it stays far enough behind those that write what it reads, and those that read what it overwrites. So two buffers
