@@ -13,7 +13,7 @@ use crate::read::syntax::*;
 use ebbtide_model::{Binary, Reduction};
 use std::rc::Rc;
 
-const ASSIGNMENT: &str = "assignment(=)";
+pub(super) const ASSIGNMENT: &str = "assignment(=)";
 
 impl Machine {
     /// `mask` is narrower than the present one within WHERE.

@@ -3,7 +3,9 @@
 
 use super::Machine;
 use super::arithmetic::Numbers;
+use super::assignment::ASSIGNMENT;
 use super::calls::{Actual, Procedure};
+use super::declarations::Layout;
 use super::expressions::Value;
 use super::names::Scope;
 use crate::graph::Node;
@@ -40,7 +42,15 @@ impl Machine {
     ) -> Option<View> {
         let (mut reach, procedures) = (Reach::default(), Vec::from_iter(procedures));
         let mark = self.graph().mark(&format!("what `{name}` may change, which is omitted"));
-        for changed in self.changed_arguments(&mut reach, &procedures, segment) {
+        let mut changed = self.changed_arguments(&mut reach, &procedures, segment);
+        // The calls among its arguments are left out with it.
+        for argument in segment.lists.iter().flatten() {
+            argument.value.any_path(&mut |path| {
+                changed.extend(self.changed_by_call(&mut reach, path, false));
+                false
+            });
+        }
+        for changed in &changed {
             if let Expr::Path(path) = changed
                 && self.entity(&path[0].name, !path[0].lists.is_empty()).is_some()
                 && !self.is_constant(changed)
@@ -89,12 +99,12 @@ impl Machine {
     }
 
     /// Without a source, that is all of them.
-    fn changed_arguments<'a>(
+    fn changed_arguments(
         &self,
         reach: &mut Reach,
         procedures: &[Procedure],
-        segment: &'a Segment,
-    ) -> Vec<&'a Expr> {
+        segment: &Segment,
+    ) -> Vec<Expr> {
         let changed = Vec::from_iter(procedures.iter().map(|each| self.follow(reach, each)));
         let may_change = |&(at, argument): &(usize, &Argument)| {
             let by = |(each, changed): (&Procedure, &Vec<Name>)| {
@@ -113,7 +123,7 @@ impl Machine {
             .flatten()
             .enumerate()
             .filter(may_change)
-            .map(|(_, argument)| &argument.value)
+            .map(|(_, argument)| argument.value.clone())
             .collect()
     }
 
@@ -133,6 +143,8 @@ impl Machine {
                 false
             })
         });
+        changed
+            .extend(unit.dummies.iter().filter(|&name| unit.declared[name].is_only_out).cloned());
         // Its inner procedures may have changed its arguments too.
         changed.extend(
             reach
@@ -154,10 +166,23 @@ impl Machine {
             let is_variable = declared.map_or(
                 owner.unit.mentions.contains(&own) && self.procedure(&owner, &own).is_none(),
                 |each| {
-                    !each.is_parameter && !each.is_external && (!each.is_only_in || each.is_pointer)
+                    // INTENT(IN) does not protect what is pointed to.
+                    let may_point = || each.is_pointer || self.holds_pointers(&owner, each);
+                    !each.is_parameter && !each.is_external && (!each.is_only_in || may_point())
                 },
             );
-            if is_variable && (!is_own || declared.is_some_and(|each| each.common.is_some())) {
+            let is_saved = || {
+                let is_fixed = |x: &Expr| self.within(&scope, || self.is_constant(x));
+                declared.is_some_and(|each| each.is_saved)
+                    || unit.saves_all
+                        && !unit.dummies.iter().chain(&unit.result).any(|each| *each == own)
+                        && declared.is_none_or(|each| each.extents.iter().all(is_fixed))
+            };
+            let is_lasting = || {
+                declared.is_some_and(|each| each.common.is_some())
+                    || !self.is_omitted(&unit.name) && is_saved()
+            };
+            if is_variable && (!is_own || is_lasting()) {
                 reach.lasting.push((
                     if is_own {
                         Scope::lasting(unit.clone(), procedure.host.clone())
@@ -180,7 +205,15 @@ impl Machine {
         };
         reach.moves_files |= matches!(action, Action::Transfer(verb, ..) if matches!(&**verb, "read" | "rewind" | "backspace"));
         match action {
-            Action::Assign(path, _) => changed.push(path[0].name.clone()),
+            Action::Assign(path, value) => {
+                changed.push(path[0].name.clone());
+                if self.record_at(path).is_some() {
+                    for procedure in self.specifics(&ASSIGNMENT.into()) {
+                        self.follow(reach, &procedure);
+                    }
+                }
+                changed.extend(self.shared_with(path, value));
+            }
             // What has another name may be changed through that.
             Action::Point(path, target) => {
                 changed.extend([path[0].name.clone()].into_iter().chain(root(target)))
@@ -199,6 +232,9 @@ impl Machine {
                         .map(|path| path[0].name.clone())
                         .chain(keyword(options, "stat").and_then(root)),
                 );
+                if let Some(source) = keyword(options, "source") {
+                    changed.extend(paths.iter().flat_map(|path| self.shared_with(path, source)));
+                }
             }
             Action::Transfer(verb, options, _) if !matches!(&**verb, "read" | "inquire") => {
                 let is_text = |name: &Name| {
@@ -235,40 +271,87 @@ impl Machine {
             _ => {}
         }
         action.any_path(&mut |path| {
-            let (segment, is_subroutine) = (
-                &path[path.len() - 1],
-                matches!(action, Action::Call(own) if std::ptr::eq(own, path)),
-            );
-            if path.len() > 1 {
-                require!(
-                    !is_subroutine && !self.source.binding_names.contains(&segment.name),
-                    "what a bound procedure may change cannot be told"
-                );
-            } else if is_subroutine || !segment.lists.is_empty() {
-                let procedures = Vec::from_iter(
-                    self.procedure(&self.scope(), &segment.name)
-                        .into_iter()
-                        .chain(self.specifics(&segment.name)),
-                );
-                let is_foreign = self.owner(&segment.name).map_or_else(
-                    || !super::intrinsics::is_intrinsic(&segment.name),
-                    |(owner, own)| {
-                        owner.unit.declared.get(&own).is_some_and(|each| {
-                            each.extents.is_empty()
-                                && !each.is_intrinsic
-                                && each.ty.as_ref().is_none_or(|ty| ty.base != Base::Character)
-                        })
-                    },
-                );
-                if is_subroutine || is_foreign || !procedures.is_empty() {
-                    changed.extend(
-                        self.changed_arguments(reach, &procedures, segment)
-                            .into_iter()
-                            .filter_map(root),
-                    );
-                }
-            }
+            let is_subroutine = matches!(action, Action::Call(own) if std::ptr::eq(own, path));
+            changed
+                .extend(self.changed_by_call(reach, path, is_subroutine).iter().filter_map(root));
             false
         });
     }
+
+    /// The arguments that a path may change, if it is a call.
+    fn changed_by_call(&self, reach: &mut Reach, path: &Path, is_subroutine: bool) -> Vec<Expr> {
+        let segment = &path[path.len() - 1];
+        if path.len() > 1 {
+            require!(
+                !is_subroutine && !self.source.binding_names.contains(&segment.name),
+                "what a bound procedure may change cannot be told"
+            );
+            return Vec::new();
+        }
+        // One that is only named is an argument, and may be called by whatever gets it.
+        let named = self.procedure(&self.scope(), &segment.name);
+        let procedures = Vec::from_iter(named.into_iter().chain(self.specifics(&segment.name)));
+        let is_foreign = self.owner(&segment.name).map_or_else(
+            || !super::intrinsics::is_intrinsic(&segment.name),
+            |(owner, own)| {
+                owner.unit.declared.get(&own).is_some_and(|each| {
+                    each.extents.is_empty()
+                        && !each.is_intrinsic
+                        && each.ty.as_ref().is_none_or(|ty| ty.base != Base::Character)
+                })
+            },
+        );
+        match is_subroutine || is_foreign || !procedures.is_empty() {
+            true => self.changed_arguments(reach, &procedures, segment),
+            false => Vec::new(),
+        }
+    }
+
+    /// The variables whose targets a copy at `path` may come to share.
+    fn shared_with(&self, path: &Path, value: &Expr) -> Vec<Name> {
+        let mut names = Vec::new();
+        if self.record_at(path).is_some_and(|layout| has_pointers(&layout)) {
+            value.any_path(&mut |path| {
+                names.push(path[0].name.clone());
+                false
+            });
+        }
+        names
+    }
+
+    fn holds_pointers(&self, owner: &Rc<Scope>, declared: &Declaration) -> bool {
+        self.record_of(owner, declared).is_some_and(|layout| has_pointers(&layout))
+    }
+
+    /// Its derived type, unless it has none or that has no source.
+    fn record_of(&self, owner: &Rc<Scope>, declared: &Declaration) -> Option<Rc<Layout>> {
+        let (Base::Type(name) | Base::Class(name)) = &declared.ty.as_ref()?.base else {
+            return None;
+        };
+        self.within(owner, || self.layout(name))
+    }
+
+    fn record_at(&self, path: &Path) -> Option<Rc<Layout>> {
+        let (owner, own) = self.owner(&path[0].name)?;
+        let first = self.record_of(&owner, owner.unit.declared.get(&own)?)?;
+        path[1..].iter().try_fold(first, |layout, segment| {
+            match &layout.components.iter().find(|each| each.name == segment.name)?.ty {
+                Type::Record(inner) => Some(inner.clone()),
+                Type::Slot(slot) => self.record_of(&slot.scope, &slot.declaration),
+                _ => None,
+            }
+        })
+    }
+}
+
+/// An allocatable of a derived type counts as one, since that type may be its own.
+fn has_pointers(layout: &Layout) -> bool {
+    layout.components.iter().any(|component| match &component.ty {
+        Type::Record(inner) => has_pointers(inner),
+        Type::Slot(slot) => {
+            let base = slot.declaration.ty.as_ref().map(|ty| &ty.base);
+            slot.declaration.is_pointer || matches!(base, Some(Base::Type(_) | Base::Class(_)))
+        }
+        _ => false,
+    })
 }

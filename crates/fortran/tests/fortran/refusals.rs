@@ -96,6 +96,46 @@ fn an_omitted_routine_spoils_just_what_it_could_change() {
 }
 
 #[test]
+fn an_omitted_routine_spoils_what_it_could_change_indirectly() {
+    let options =
+        Options { omit: vec!["o".into()], scratch: vec!["n".into()], ..Options::default() };
+    // What sets `y`, and the rest of `o`.
+    let cases = [
+        ("call o(nf90_get_var(1, 2, g)); y = g", "(i)"),
+        ("call o(next()); y = g", "(i)"),
+        ("call o(clear); y = g", "(s); external s; call s()"),
+        ("call o(c); y = g", "(c); type(view), intent(in) :: c; c%p = 0"),
+        ("call o(c); y = g", "(c); type(view) :: c, d; d = c; d%p = 0"),
+        (
+            "call o(c); y = g",
+            "(c); type(view) :: c; type(view), allocatable :: d; allocate(d, source=c); d%p = 0",
+        ),
+        ("call o(); y = g", "(); type(view) :: d; d = view(g); d%p = 0"),
+        ("call o(); y = g", "(); type(plain) :: d; d = 1d0"),
+        ("b%v = 2; call o(b); y = b%v", "(b); type(plain), intent(out) :: b"),
+        ("call o(); y = counted()", "(); i = counted()"),
+    ];
+    for (call, omitted) in cases {
+        let body = format!(
+            "call inner(y); end
+            subroutine inner(y); use m; real(8) :: y(1); type(view) :: c; type(plain) :: b
+            g = 1; c%p => g; {call}; end
+            module m; real(8), target :: g
+            type view; real(8), pointer :: p; end type
+            type plain; real(8) :: v = 0; end type
+            interface assignment(=); module procedure put; end interface
+            contains
+            subroutine put(b, v); type(plain), intent(out) :: b; real(8), intent(in) :: v; g = v; end subroutine
+            subroutine clear(); g = 0; end subroutine
+            integer function next(); g = g + 1; next = 1; end function
+            integer function counted(); integer :: n = 0; n = n + 1; counted = n; end function
+            subroutine o{omitted}; end subroutine"
+        );
+        assert_refused(&options, &body, &["`o` may change"]);
+    }
+}
+
+#[test]
 fn what_is_too_large_or_would_not_end_is_refused() {
     let options = Options { most_statements: 100_000, ..Options::default() };
     let deep = format!("y = {}1{}", "(".repeat(5000), ")".repeat(5000));
