@@ -1,5 +1,6 @@
 //! The process in which a job's code runs. It does what its node orders, and dies with it.
 
+mod awake;
 mod dealing;
 mod fitting;
 mod holder;

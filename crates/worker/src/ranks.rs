@@ -1,5 +1,6 @@
 //! Running one worker's ranks.
 
+use super::awake::keep_cores_awake;
 use super::shared_count::MappedCount;
 use super::{
     Assignment, Event, NodeLink, Order, Portion, Pulse, Saver, Settings, open_input, out_of_turn,
@@ -100,6 +101,9 @@ pub(super) fn run(
     let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
     threads.build_global().map_err(Error::unavailable)?;
     let peers = resolve(&config.peers)?;
+    if !settings.ip.is_loopback() && peers.iter().any(|peer| peer.ip() != peers[0].ip()) {
+        keep_cores_awake(portion.threads);
+    }
     let network = tcp::Network::new(tcp::Config {
         job: config.job.label().0,
         epoch: config.epoch,
