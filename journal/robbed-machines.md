@@ -46,6 +46,6 @@ in the order in which they ran, on 27 machines and then on all 32, with a scratc
 | Has such a loop that calls `sched_yield`, with the engine's threads niced | | 24.9 |
 
 The plain loop won all three times, by 1.4, and cut the stolen time of most robbed machines by half or more. A host takes `pause` for a wish to give way, which is why spinning had never helped.
-The weather changes as much between two runs, so the other rows prove little. `worker/src/awake.rs` starts such loops only once a machine has been robbed, and only if the job has all its cores.
+The weather changes as much between two runs, so the other rows prove little. `worker/src/theft.rs` starts such loops only once a machine has been robbed, and only if the job has all its cores.
 
 Choosing CUBIC in place of BBR for the links showed no clear gain: 18.8 + 29.8 and 14.5 + 26.4 s, against 17.7 + 40.1 in a cold first run, with like delays on the wire.

@@ -1,11 +1,13 @@
 //! Lets the first block name new cuts, by how long every block has taken. See `journal/sliding-cuts.md`.
 //!
-//! The cuts of the first pass serve the reverse pass too, so they follow lasting speeds. And they are
-//! first tried in thought: only once they would have saved more than a move costs are they taken.
+//! Shares follow lasting speeds, and a machine that its host robs gets none, since it delays every
+//! batch however few its cells. New cuts are first tried in thought: only once they would have saved
+//! more than a move costs are they taken.
 
 use crate::itinerary::{Decision, DivisionId, Itinerary};
 use crate::{Area, Slider};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// The least that the busiest block works for between two looks.
 const WINDOW_S: f64 = 0.1;
@@ -15,12 +17,18 @@ const MEMORY_LOOKS: f64 = 4.0;
 /// Cuts that come so near to the best are as good.
 const TOLERANCE: f64 = 1.03;
 /// How much longer steps take when their repeats have no log.
-const WITHOUT_LOG: f64 = 1.5;
+const WITHOUT_LOG: f64 = 1.6;
 /// What a move costs, with the way back: so many batches, and at least so long.
 const MOVE_BATCHES: f64 = 1.0;
 const MOVE_S: f64 = 0.05;
 /// A block that takes so many times as long as most stalls its neighbours, however few its cells.
-const ROBBED: f64 = 2.5;
+const CRAWLING: f64 = 2.5;
+/// A batch waits this long for a machine, times the part of its time that is stolen beyond what all
+/// suffer: see `journal/robbed-machines.md`.
+const STALL_S: f64 = 0.1;
+const HARMLESS_THEFT: f64 = 0.07;
+/// The work after which a theft that has ended counts for little.
+const THEFT_MEMORY_S: f64 = 5.0;
 
 /// What a block has done in the loops of one round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -32,20 +40,36 @@ pub struct Effort {
     pub cells: f64,
     pub steps: f64,
     pub batches: f64,
+    /// As [`Post::theft`](crate::Post::theft) was when the round ended.
+    pub theft: f64,
 }
 
 /// What new cuts would be for.
-#[derive(Clone, Copy)]
 pub enum Prospect {
     FirstPass,
-    /// The repeats of the steps before this one, and whether those have a log.
-    Repeats(u64, bool),
+    /// The repeats of the steps that come next, and whether those have a log.
+    Repeats(Range<u64>, bool),
+}
+
+/// By block.
+#[derive(Clone)]
+struct Weather {
+    /// The seconds for a cell's step.
+    paces: Vec<f64>,
+    thefts: Vec<f64>,
+}
+
+impl Weather {
+    /// What a batch waits for these blocks. Their stalls partly overlap.
+    fn stall_s(&self, blocks: impl Iterator<Item = usize>) -> f64 {
+        let harm = |block: usize| (self.thefts[block] - HARMLESS_THEFT).max(0.0);
+        STALL_S * blocks.map(|block| harm(block).powi(2)).sum::<f64>().sqrt()
+    }
 }
 
 pub struct Balancer {
     slider: Slider,
-    /// By block, the lasting time for a cell. Only their ratios mean anything.
-    paces: Vec<f64>,
+    lasting: Weather,
     looks: f64,
     /// By block, since the last look.
     window: Vec<Effort>,
@@ -58,9 +82,10 @@ pub struct Balancer {
 
 impl Balancer {
     pub fn new(slider: Slider, blocks: usize) -> Self {
-        let (paces, window) = (vec![1.0; blocks], vec![Effort::default(); blocks]);
+        let lasting = Weather { paces: vec![1.0; blocks], thefts: vec![0.0; blocks] };
         let (looks, candidate, saved_s, named) = Default::default();
-        Self { slider, paces, looks, window, candidate, saved_s, named }
+        let window = vec![Effort::default(); blocks];
+        Self { slider, lasting, looks, window, candidate, saved_s, named }
     }
 
     /// Takes all blocks' efforts in one round.
@@ -71,9 +96,11 @@ impl Balancer {
         prospect: Prospect,
     ) -> Option<Decision> {
         for effort in efforts {
-            let Effort { busy_s, cells, steps, batches, .. } = self.window.get_mut(effort.block)?;
+            let Effort { busy_s, cells, steps, batches, theft, .. } =
+                self.window.get_mut(effort.block)?;
             (*busy_s, *cells) = (*busy_s + effort.busy_s, *cells + effort.cells);
             (*steps, *batches) = (*steps + effort.steps, *batches + effort.batches);
+            *theft = effort.theft;
         }
         let busiest_s = self.window.iter().map(|it| it.busy_s).fold(0.0, f64::max);
         if busiest_s < WINDOW_S {
@@ -81,33 +108,40 @@ impl Balancer {
         }
         let Effort { steps, batches, .. } = self.window[0];
         let seen = self.look(busiest_s);
-        let usual = median(&self.paces);
-        let best = self.slider.best(&self.paces, |block| self.paces[block] > ROBBED * usual);
-        let best = best.or_else(|| self.slider.best(&self.paces, |_| false));
+        let best = self.best(steps / batches);
         let tried = std::mem::replace(&mut self.candidate, best.clone());
         // Its last decision is still on its way.
         if itinerary.newest() < self.named {
             return None;
         }
 
-        let worth = |is_logged| if is_logged { WITHOUT_LOG } else { TOLERANCE };
-        let (present, worth, of_repeats) = match prospect {
-            Prospect::FirstPass => (itinerary.newest(), TOLERANCE, WITHOUT_LOG),
-            Prospect::Repeats(step, has_log) => {
-                let [first, now] = itinerary.forward(step);
-                (now, worth(has_log && first == now), worth(has_log))
-            }
+        // Of as many steps as the window had.
+        let time = |areas: &[Area], weather: &Weather, worth: f64| {
+            let working = (0..areas.len()).filter(|&block| !areas[block].is_empty());
+            worth * steps * self.slider.time(areas, &weather.paces)
+                + batches * weather.stall_s(working)
         };
         let areas = |id| itinerary.division(id).areas();
-        let (best, time) = (best?, |areas: &[Area], paces: &[f64]| self.slider.time(areas, paces));
-        let gain = |new: &[Area], paces| time(areas(present), paces) - worth * time(new, paces);
-        let saved_s = (self.saved_s + steps * gain(&tried?, &seen)).max(0.0);
+        let worth = |is_logged| if is_logged { WITHOUT_LOG } else { TOLERANCE };
+        let (coming, of_repeats) = match prospect {
+            Prospect::FirstPass => (vec![(itinerary.newest(), TOLERANCE)], WITHOUT_LOG),
+            Prospect::Repeats(steps, has_log) => {
+                let priced = |[first, now]: [_; 2]| (now, worth(has_log && first == now));
+                (itinerary.legs(steps).map(priced).collect(), worth(has_log))
+            }
+        };
+        let gain = |new: &[Area], weather| {
+            let gain = |&(id, worth)| time(areas(id), weather, 1.0) - time(new, weather, worth);
+            coming.iter().map(gain).fold(f64::MIN, f64::max)
+        };
+        let best = best?;
+        let saved_s = (self.saved_s + gain(&tried?, &seen)).max(0.0);
         let pays = saved_s > MOVE_S.max(MOVE_BATCHES * busiest_s / batches);
         // Speeds that are back to what they were call for no move, whatever one would have saved.
-        let is_lasting = gain(&best, &self.paces) > 0.0;
-        let limit = of_repeats * time(&best, &self.paces);
+        let is_lasting = gain(&best, &self.lasting) > 0.0;
+        let limit = time(&best, &self.lasting, of_repeats);
         let ids = (0..=itinerary.newest().0).map(DivisionId);
-        let is_abandoned = |&id: &DivisionId| time(areas(id), &self.paces) > limit;
+        let is_abandoned = |&id: &DivisionId| time(areas(id), &self.lasting, 1.0) > limit;
         let abandoned = (pays && is_lasting).then(|| ids.filter(is_abandoned).collect());
         self.saved_s = if pays { 0.0 } else { saved_s };
         let decision = Decision { abandoned: abandoned?, areas: best };
@@ -115,23 +149,49 @@ impl Balancer {
         Some(decision)
     }
 
-    /// Ends the window, and gives each block's seconds for a cell in it. One that had no cells is
-    /// taken for a usual one, so that it is tried again in the end.
-    fn look(&mut self, busiest_s: f64) -> Vec<f64> {
+    /// For batches of so many steps. It spares the worst machines, as far as that pays and the others
+    /// have room for their cells.
+    fn best(&self, steps: f64) -> Option<Vec<Area>> {
+        let weather @ Weather { paces, thefts } = &self.lasting;
+        let crawl = CRAWLING * median(paces);
+        let badness = |block: usize| if paces[block] > crawl { 1.0 } else { thefts[block] };
+        let mut order = Vec::from_iter(0..paces.len());
+        order.sort_by(|&a, &b| badness(b).total_cmp(&badness(a)));
+        let work = steps * self.slider.planned_cost();
+        let batch_s = |spared: &usize| {
+            let rest = order[*spared..].iter().copied();
+            work / rest.clone().map(|it| paces[it].recip()).sum::<f64>() + weather.stall_s(rest)
+        };
+        let counts = paces.iter().filter(|&&pace| pace > crawl).count()..paces.len();
+        let most = counts.min_by(|a, b| batch_s(a).total_cmp(&batch_s(b)))?;
+        let fewer = |&count: &usize| (count > 0).then(|| count - count.div_ceil(4));
+        let sparing = |count: usize| self.slider.best(paces, |it| order[..count].contains(&it));
+        std::iter::successors(Some(most), fewer).find_map(sparing)
+    }
+
+    /// Ends the window, and gives what it showed. A block that had no cells is taken for a usual one,
+    /// so that it is tried again in the end.
+    fn look(&mut self, busiest_s: f64) -> Weather {
         let window = Vec::from_iter(self.window.iter_mut().map(std::mem::take));
+        let Weather { paces, thefts } = &mut self.lasting;
         let shown = |it: &Effort| Some(it.busy_s / it.cells).filter(|pace| pace.is_normal());
-        let working = || window.iter().zip(&self.paces).filter(|(it, _)| shown(it).is_some());
+        let working = || window.iter().zip(&*paces).filter(|(it, _)| shown(it).is_some());
+        // Steps differ in their cost, so only the ratios of the paces last.
         let scale = working().map(|(it, _)| it.busy_s).sum::<f64>()
             / working().map(|(it, pace)| it.cells * pace).sum::<f64>();
-        let usual = median(&self.paces);
+        paces.iter_mut().filter(|_| scale.is_normal()).for_each(|pace| *pace *= scale);
+        let usual = median(paces);
         self.looks += 1.0;
         let weight = (busiest_s / MEMORY_S).min(1.0 / MEMORY_LOOKS).max(1.0 / self.looks);
         let update = |(effort, pace): (&Effort, &mut f64)| {
-            let (seen, before) = (shown(effort).filter(|_| scale.is_normal()), *pace);
-            *pace += weight * (seen.map_or(usual, |seen| seen / scale) - before);
-            seen.unwrap_or(before * scale)
+            let before = *pace;
+            *pace += weight * (shown(effort).unwrap_or(usual) - before);
+            shown(effort).unwrap_or(before)
         };
-        window.iter().zip(&mut self.paces).map(update).collect()
+        let paces = window.iter().zip(paces).map(update).collect();
+        let fading = (-busiest_s / THEFT_MEMORY_S).exp();
+        thefts.iter_mut().zip(&window).for_each(|(it, now)| *it = now.theft.max(*it * fading));
+        Weather { paces, thefts: window.iter().map(|it| it.theft).collect() }
     }
 }
 

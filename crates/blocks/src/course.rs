@@ -9,6 +9,9 @@ use rustc_hash::FxHashMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
+/// The steps that are repeated while new cuts are found and come into force.
+const FORESIGHT: u64 = 400;
+
 pub struct Course {
     pub itinerary: Itinerary,
     frame: Frame,
@@ -94,7 +97,10 @@ impl Course {
 
     pub fn judge(&mut self, efforts: &[Effort]) -> Option<Decision> {
         let prospect = match self.has_turned {
-            true => Prospect::Repeats(self.step?, self.peers.keep.is_some()),
+            true => {
+                let step = self.step?;
+                Prospect::Repeats(step.saturating_sub(FORESIGHT)..step, self.peers.keep.is_some())
+            }
             false => Prospect::FirstPass,
         };
         self.balancer.as_mut()?.judge(efforts, &self.itinerary, prospect)

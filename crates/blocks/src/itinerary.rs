@@ -94,6 +94,12 @@ impl Itinerary {
         [first, if self.abandoned.contains(&first) { self.newest() } else { first }]
     }
 
+    /// As [`forward`](Self::forward), for each leg that has any of these steps.
+    pub fn legs(&self, steps: Range<u64>) -> impl Iterator<Item = [DivisionId; 2]> {
+        let later = self.first.0.range(steps.clone()).map(|(&step, _)| step);
+        later.chain([steps.start]).map(|step| self.forward(step))
+    }
+
     /// Gives the division of a step that begins.
     pub fn take(&mut self, step: u64, is_reverse: bool) -> DivisionId {
         let is_repeat = step < self.untaken;

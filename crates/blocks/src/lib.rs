@@ -103,8 +103,8 @@ pub const STEPS_QUEUED: usize = steps_of(window::LEAST + 1)[0];
 /// The batches by which the first pass may always lead the last round that has come back. They cover
 /// the window, a round, and a quick way up and down the tree.
 const LEAST_LEAD: u64 = 16;
-/// The same at the start of a job whose cuts may slide.
-const FIRST_LEAD: u64 = 8;
+/// The most, at the start of a job whose cuts may slide, and later.
+const SLIDING_LEADS: [u64; 2] = [8, 28];
 /// `LEAST_LEAD` in steps, if batches have the usual length.
 pub const STEPS_AHEAD: usize = steps_of(LEAST_LEAD)[0];
 /// An inner loop's turns are cut into sweeps too, since margins grow with every kernel.
@@ -551,14 +551,11 @@ impl Block {
 
     /// The most batches since the last whose round has come back.
     fn ahead(&self) -> u64 {
-        match self.has_turned {
-            true => self.lead + self.tuning.window[1],
-            // New cuts hold only once all have waited for them, and the first are the most urgent.
-            false if self.team.iter().any(|team| team.peers.division.may_slide()) => {
-                self.lead.min(FIRST_LEAD.max(self.submitted / 4))
-            }
-            false => self.lead,
-        }
+        // New cuts hold only once all have waited for them, and the first are the most urgent.
+        let slides = self.team.iter().any(|team| team.peers.division.may_slide());
+        let [first, most] = SLIDING_LEADS;
+        let most = if slides { (self.submitted / 4).clamp(first, most) } else { u64::MAX };
+        self.lead.min(most) + if self.has_turned { self.tuning.window[1] } else { 0 }
     }
 
     /// Waits until so many batches have ended here, and so many have all blocks' results.

@@ -15,6 +15,11 @@ pub trait Post: Send + Sync {
         false
     }
 
+    /// The part of its cores' time that this machine's host has taken lately.
+    fn theft(&self) -> f64 {
+        0.0
+    }
+
     /// A simulation's threads take no time, so it says how long one of them takes for a cell's step.
     fn cell_s(&self) -> Option<f64> {
         None

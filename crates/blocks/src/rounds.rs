@@ -87,7 +87,7 @@ impl Rounds {
             let Some(mut unheard) = round.unheard.take() else { continue };
             if let Some((effort, timer, threads)) = round.own.take() {
                 let busy_s = (effort.busy_s + 1e-9 * timer.load(Relaxed) as f64) / threads as f64;
-                round.efforts.push(Effort { busy_s, ..effort });
+                round.efforts.push(Effort { busy_s, theft: self.post.theft(), ..effort });
             }
             for child in std::mem::take(&mut unheard) {
                 match mail(child, round.header) {

@@ -26,6 +26,11 @@ impl Slider {
         self.work.cells(&self.home.computed(own))
     }
 
+    /// Of all blocks.
+    pub fn planned_cost(&self) -> f64 {
+        self.home.areas().iter().map(|own| self.cost(own)).sum()
+    }
+
     /// The slowest block's time for a step, given each one's time for a cell.
     pub fn time(&self, areas: &[Area], paces: &[f64]) -> f64 {
         areas.iter().zip(paces).map(|(own, pace)| self.cost(own) * pace).fold(0.0, f64::max)

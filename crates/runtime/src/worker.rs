@@ -319,6 +319,12 @@ impl Worker {
         self.around.links.iter().for_each(|links| *links.cell_s.lock() = seconds);
     }
 
+    /// Takes the part of its cores' time that the machine's host has stolen lately.
+    pub fn theft_reporter(&self) -> impl Fn(f64) + use<> {
+        let links = self.around.links.as_ref().map(Arc::downgrade).unwrap_or_default();
+        move |part| links.upgrade().into_iter().for_each(|links| *links.theft.lock() = part)
+    }
+
     /// Those that its block now computes for a step, with its margins.
     pub fn cells(&self) -> u64 {
         self.around.counters[0].cells.load(Relaxed)

@@ -1,6 +1,5 @@
 //! The process in which a job's code runs. It does what its node orders, and dies with it.
 
-mod awake;
 mod dealing;
 mod fitting;
 mod holder;
@@ -12,6 +11,7 @@ mod ranks;
 mod saver;
 mod search;
 mod shared_count;
+mod theft;
 
 pub use dealing::deal;
 pub use fitting::{SLOWNESS, check_room_to_compile, usual_speed};

@@ -1,6 +1,5 @@
 //! Running one worker's ranks.
 
-use super::awake::keep_cores_awake;
 use super::shared_count::MappedCount;
 use super::{
     Assignment, Event, NodeLink, Order, Portion, Pulse, Saver, Settings, open_input, out_of_turn,
@@ -101,9 +100,8 @@ pub(super) fn run(
     let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
     threads.build_global().map_err(Error::unavailable)?;
     let peers = resolve(&config.peers)?;
-    if !settings.ip.is_loopback() && peers.iter().any(|peer| peer.ip() != peers[0].ip()) {
-        keep_cores_awake(portion.threads);
-    }
+    let (threads, is_remote) = (portion.threads, |peer: &SocketAddr| peer.ip() != peers[0].ip());
+    let spans_machines = !settings.ip.is_loopback() && peers.iter().any(is_remote);
     let network = tcp::Network::new(tcp::Config {
         job: config.job.label().0,
         epoch: config.epoch,
@@ -139,6 +137,9 @@ pub(super) fn run(
     let (receiver, checkpoints) = (ranks.receiver(), ranks.checkpoints());
     ranks.exchange().disturb(Disturbance { delays, arrival_order: false });
     network.start(receiver.clone());
+    if spans_machines {
+        super::theft::watch(threads, ranks.theft_reporter());
+    }
     let (finished, holder) = (&AtomicBool::new(false), saver.holder.clone());
     let (phase, meter) = (saver.phase_finder(), ranks.work_meter());
     // The saver never returns, so the network stays up for the workers that are not done.

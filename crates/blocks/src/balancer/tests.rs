@@ -25,7 +25,14 @@ fn run(loops_read: bool, mut slowness: impl FnMut(usize, u64) -> f64) -> (u32, D
         let paces = Vec::from_iter((0..BLOCKS).map(|block| 5e-8 * slowness(block, round)));
         let effort = |block: usize| {
             let cells = 32.0 * slider.cost(&areas[block]);
-            Effort { block, busy_s: cells * paces[block], cells, steps: 32.0, batches: 4.0 }
+            Effort {
+                block,
+                busy_s: cells * paces[block],
+                cells,
+                steps: 32.0,
+                batches: 4.0,
+                theft: 0.0,
+            }
         };
         let all: f64 = home.areas().iter().map(|area| slider.cost(area)).sum();
         excess = slider.time(areas, &paces) / all * paces.iter().map(|x| x.recip()).sum::<f64>();

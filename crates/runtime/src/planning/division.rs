@@ -14,7 +14,7 @@ const MOST_SWELLING: f64 = 1.6;
 
 /// How much a block may grow as cuts slide. It is the first that adds no more than `DEAREST_LEEWAY`
 /// to the reverse pass, since that room is taken from the snapshots.
-const GROWTHS: [f64; 2] = [1.3, 1.15];
+const GROWTHS: [f64; 2] = [1.45, 1.15];
 const DEAREST_LEEWAY: f64 = 1.05;
 
 /// What a job's blocks may use. Plain ranks are dealt out after they are planned.

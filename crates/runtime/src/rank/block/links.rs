@@ -23,6 +23,8 @@ pub struct Links {
     flags: Arc<Mutex<BTreeMap<Worker, VecDeque<u128>>>>,
     /// What a simulation has given as [`Post::cell_s`].
     pub cell_s: Mutex<f64>,
+    /// As [`Post::theft`].
+    pub theft: Mutex<f64>,
 }
 
 impl Links {
@@ -45,7 +47,8 @@ impl Links {
                 host.wake_all();
             }
         });
-        Arc::new(Self { direct, scheduler, block, blocks, flags, cell_s: Mutex::default() })
+        let (cell_s, theft) = Default::default();
+        Arc::new(Self { direct, scheduler, block, blocks, flags, cell_s, theft })
     }
 
     pub fn receiver(&self) -> Arc<dyn Receiver> {
@@ -83,6 +86,10 @@ impl Post for Links {
 
     fn is_near(&self, to: usize) -> bool {
         self.direct.is_near(Worker(to as u32))
+    }
+
+    fn theft(&self) -> f64 {
+        *self.theft.lock()
     }
 
     fn cell_s(&self) -> Option<f64> {
