@@ -16,8 +16,8 @@ const MEMORY_S: f64 = 5.0;
 const MEMORY_LOOKS: f64 = 4.0;
 /// Cuts that come so near to the best are as good.
 const TOLERANCE: f64 = 1.03;
-/// How much longer steps take when their repeats have no log.
-const WITHOUT_LOG: f64 = 1.6;
+/// How many times their work steps take when their repeats have no log, and so wait for the network.
+const WITHOUT_LOG: f64 = 2.0;
 /// What a move costs, with the way back: so many batches, and at least so long.
 const MOVE_BATCHES: f64 = 1.0;
 const MOVE_S: f64 = 0.05;
@@ -27,6 +27,8 @@ const CRAWLING: f64 = 2.5;
 /// suffer: see `journal/robbed-machines.md`.
 const STALL_S: f64 = 0.1;
 const HARMLESS_THEFT: f64 = 0.07;
+/// The part of those waits that is left in reverse, where repeats fill them.
+const REVERSE_STALLS: f64 = 0.5;
 /// The work after which a theft that has ended counts for little.
 const THEFT_MEMORY_S: f64 = 5.0;
 
@@ -115,24 +117,31 @@ impl Balancer {
             return None;
         }
 
+        let of_repeats =
+            if matches!(prospect, Prospect::Repeats(_, false)) { 1.0 } else { WITHOUT_LOG };
+        let (legs, has_log, stalled) = match prospect {
+            Prospect::FirstPass => (vec![[itinerary.newest(); 2]], false, batches),
+            Prospect::Repeats(steps, has_log) => {
+                (itinerary.legs(steps).collect(), has_log, REVERSE_STALLS * batches)
+            }
+        };
         // Of as many steps as the window had.
         let time = |areas: &[Area], weather: &Weather, worth: f64| {
             let working = (0..areas.len()).filter(|&block| !areas[block].is_empty());
             worth * steps * self.slider.time(areas, &weather.paces)
-                + batches * weather.stall_s(working)
+                + stalled * weather.stall_s(working)
         };
         let areas = |id| itinerary.division(id).areas();
-        let worth = |is_logged| if is_logged { WITHOUT_LOG } else { TOLERANCE };
-        let (coming, of_repeats) = match prospect {
-            Prospect::FirstPass => (vec![(itinerary.newest(), TOLERANCE)], WITHOUT_LOG),
-            Prospect::Repeats(steps, has_log) => {
-                let priced = |[first, now]: [_; 2]| (now, worth(has_log && first == now));
-                (itinerary.legs(steps).map(priced).collect(), worth(has_log))
-            }
-        };
+        let elsewhere = if has_log { WITHOUT_LOG } else { 1.0 };
+        // A leg may also go back to where it first ran.
         let gain = |new: &[Area], weather| {
-            let gain = |&(id, worth)| time(areas(id), weather, 1.0) - time(new, weather, worth);
-            coming.iter().map(gain).fold(f64::MIN, f64::max)
+            let gain = |&[first, now]: &[DivisionId; 2]| {
+                let retraced = time(areas(first), weather, 1.0);
+                let present =
+                    if first == now { retraced } else { time(areas(now), weather, elsewhere) };
+                present - TOLERANCE * retraced.min(time(new, weather, elsewhere))
+            };
+            legs.iter().map(gain).fold(f64::MIN, f64::max)
         };
         let best = best?;
         let saved_s = (self.saved_s + gain(&tried?, &seen)).max(0.0);

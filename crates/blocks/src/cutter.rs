@@ -5,6 +5,9 @@ use crate::tiling::{Prices, Tile, Tuning};
 use crate::{Area, Layout};
 use ebbtide_kernels::rows::GROUP;
 
+/// Of a strip that is cut only to shorten a wait.
+const LEAST_GROUPS: usize = 9;
+
 pub struct Cutter<'a> {
     layout: &'a Layout,
     /// Tiles cover the whole halo, but only these cells are work.
@@ -31,7 +34,9 @@ impl<'a> Cutter<'a> {
         let water = self.water(&Area::whole(self.layout.shape));
         let Tile { y, x } = self.water(&water.meet(self.wanted)).tile();
         let balanced = (tasks * x.len() * overlap) as f64 / (2 * y.len().max(1) * row_waste) as f64;
-        let abreast = (balanced.sqrt().round() as usize).min(tasks);
+        // A row comes through two strips in half the time, and the neighbours wait for that.
+        let least = (x.len() / LEAST_GROUPS).min(2);
+        let abreast = (balanced.sqrt().round() as usize).max(least).min(tasks);
         let abreast = abreast.max(x.len().div_ceil(widest)).clamp(1, x.len().max(1));
         let counts = Vec::from_iter((0..abreast).map(|nth| ((tasks + nth) / abreast).max(1)));
         let group = |x: i32| Area { columns: x..x + GROUP as i32, ..water.clone() };

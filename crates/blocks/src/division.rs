@@ -19,7 +19,7 @@ pub struct Division {
     pub(crate) cuts: Vec<Cut>,
     /// Without it, no cut slides.
     pub(crate) leeway: Option<Leeway>,
-    /// How many times the usual steps a forward sweep has.
+    /// How many times the least depth its halos have.
     pub period: usize,
 }
 
@@ -85,19 +85,19 @@ impl Division {
         Self { areas, ..self.clone() }
     }
 
-    /// With sweeps and halos that are so many times as long and deep, for links that are slow to cross.
+    /// With halos that are so many times as deep, and longer batches, for links that are slow to cross.
     pub fn with_period(self, period: usize) -> Self {
         Self { depth: self.depth * period as i32, period, ..self }
     }
 
-    /// Forward and in reverse. Deeper halos have more room to spare for reversed sweeps, which are
-    /// shorter, and a crossing costs more than their margins: see `journal/trials-within-a-run.md`.
+    /// How many times the usual steps a batch has, forward and in reverse. Repeats fill the reversed
+    /// batches' waits, so the deepest halos go to the first pass: see `journal/robbed-machines.md`.
     pub fn periods(&self) -> [usize; 2] {
         Self::periods_of(self.period)
     }
 
-    pub fn periods_of(period: usize) -> [usize; 2] {
-        [period, 2 * period - 1]
+    pub const fn periods_of(period: usize) -> [usize; 2] {
+        if period == 1 { [1, 1] } else { [2 * (period - 1), 3] }
     }
 
     pub fn undivided(frame: &Frame) -> Self {

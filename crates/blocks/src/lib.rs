@@ -70,6 +70,7 @@ pub use shelf::{Receipt, Shelving, Slot};
 pub use slider::Slider;
 pub use spans::Span;
 pub use stored::Stored;
+pub use threads::THREAD_NAME;
 pub use tiling::Tuning;
 
 use batch::Plan;

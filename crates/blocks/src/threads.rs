@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+/// That of the threads which run jobs, beside the caller.
+pub const THREAD_NAME: &str = "lanes";
 /// About as long as it takes to wake a thread.
 const SPIN: Duration = Duration::from_micros(40);
 
@@ -223,7 +225,8 @@ impl Threads {
         let Inbox(shared) = inbox.unwrap_or_default();
         let start = |nth: usize| {
             let shared = shared.clone();
-            std::thread::spawn(move || shared.work(nth + 1, None))
+            let named = std::thread::Builder::new().name(THREAD_NAME.into());
+            named.spawn(move || shared.work(nth + 1, None)).expect("a thread can be started")
         };
         Self {
             others: (0..count.saturating_sub(has_caller.into())).map(start).collect(),

@@ -27,6 +27,7 @@ pub use checkpoint::*;
 pub use comparison::Compared;
 pub use deployment::*;
 pub use ebbtide_blocks::Area;
+pub use ebbtide_blocks::THREAD_NAME as LANE_THREADS;
 pub use ebbtide_compiler::{Care, insist_on};
 pub use ebbtide_ir::Rank;
 pub use ebbtide_schedule::{Refusal, Size};

@@ -13,7 +13,15 @@ fn coast() -> Frame {
 }
 
 /// Gives the moves, and the last division with its time over what the speeds together allow.
-fn run(loops_read: bool, mut slowness: impl FnMut(usize, u64) -> f64) -> (u32, Division, f64) {
+fn run(loops_read: bool, slowness: impl FnMut(usize, u64) -> f64) -> (u32, Division, f64) {
+    run_robbed(loops_read, slowness, |_, _| 0.0)
+}
+
+fn run_robbed(
+    loops_read: bool,
+    mut slowness: impl FnMut(usize, u64) -> f64,
+    theft: impl Fn(usize, u64) -> f64,
+) -> (u32, Division, f64) {
     let (frame, weights) = (coast(), [1.0; BLOCKS]);
     let home = Division::new(&frame, &weights, 8).with_period(2).evened(&frame, &weights);
     let home = home.with_leeway(&frame, 1.3, loops_read);
@@ -31,7 +39,7 @@ fn run(loops_read: bool, mut slowness: impl FnMut(usize, u64) -> f64) -> (u32, D
                 cells,
                 steps: 32.0,
                 batches: 4.0,
-                theft: 0.0,
+                theft: theft(block, round),
             }
         };
         let all: f64 = home.areas().iter().map(|area| slider.cost(area)).sum();
@@ -76,10 +84,22 @@ fn lasting_speeds_are_followed_in_a_few_moves() {
 }
 
 #[test]
-fn a_robbed_machine_gets_no_cells_while_that_lasts() {
+fn a_crawling_machine_gets_no_cells_while_that_lasts() {
     let robbed_until = |end| move |block, round| if block == 9 && round < end { 5.0 } else { 1.0 };
     let (moves, division, excess) = run(false, robbed_until(ROUNDS));
     assert!(division.own(9).is_empty() && excess < 1.1 && moves <= 7, "{moves}, {excess}");
     let (_, division, excess) = run(false, robbed_until(20));
     assert!(!division.own(9).is_empty() && excess < 1.1, "{excess}");
+}
+
+#[test]
+fn machines_that_are_robbed_get_no_cells_though_they_seem_quick() {
+    let empty = |theft: &dyn Fn(usize, u64) -> f64| {
+        let (moves, division, _) = run_robbed(false, |_, _| 1.0, theft);
+        (moves, Vec::from_iter((0..BLOCKS).filter(|&block| division.own(block).is_empty())))
+    };
+    assert_eq!(empty(&|block, _| 0.03 * (block % 3) as f64), (0, vec![]));
+    assert_eq!(empty(&|block, _| if block % 11 == 0 { 0.3 } else { 0.02 }), (1, vec![0, 11, 22]));
+    let passing = |block, round| if block == 9 && round < 20 { 0.3 } else { 0.0 };
+    assert_eq!(empty(&passing), (2, vec![]));
 }

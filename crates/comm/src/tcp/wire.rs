@@ -27,6 +27,8 @@ impl Wire {
     pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         resend_sooner(&socket);
+        // Halos come in bursts, which BBR would spread out. A kernel that refuses keeps its own choice.
+        _ = sockopt::set_tcp_congestion(&socket, "cubic");
         tls.set_buffer_limit(Some(BATCH_BYTES));
         Ok(Self { socket, state: Mutex::new(State { tls, taken: Vec::new(), encrypted: 0 }) })
     }

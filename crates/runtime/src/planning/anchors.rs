@@ -35,7 +35,7 @@ impl Plan {
             steps: reversed().map(|phase| phase.steps).sum(),
             // They are asked for by the clock, and so come a little early or late.
             apart: (snapshots * 7 / 8).max(1),
-            stride: self.division.as_ref().map_or(1, |it| SWEEP_STEPS[0] * it.period) as u64,
+            stride: self.division.as_ref().map_or(1, |it| SWEEP_STEPS[0] * it.periods()[0]) as u64,
             first_pass: self.progress([self.steps, 0, 0]).fraction,
         })
     }

@@ -1,7 +1,7 @@
 //! The schedule that all of a job's blocks follow, and the memory that each takes for it.
 
 use super::account::{Account, worst};
-use super::division::{Divided, LONG_PERIOD};
+use super::division::{Divided, LONGEST_PERIOD};
 use super::{
     Load, Options, Piece, PlannedJob, Summary, Windows, cost, disk_limits, shelving_period,
 };
@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 /// What leaves the fields is wanted only once its sweep has ended, so that no thread waits for it.
 const WINDOWS: Windows = Windows { lag: STEPS_AHEAD as u32, first: 2, reverse: 2 };
 /// The forward steps between two exchanges, at most.
-pub(super) const LONGEST_BATCH: u64 = (SWEEP_STEPS[0] * LONG_PERIOD) as u64;
+pub(super) const LONGEST_BATCH: u64 =
+    (SWEEP_STEPS[0] * Division::periods_of(LONGEST_PERIOD)[0]) as u64;
 /// Among several blocks, the part of a state's memory that lets each go on while results travel.
 const LEAD_SHARE: f64 = 0.25;
 /// How often a step is repeated in a halved stretch, with the repeats inside reversed steps.
@@ -80,7 +81,7 @@ impl Summary {
     ) -> Result<PlannedJob, Error> {
         let disk_bytes = pooled.disk_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
         let pooled = Options { disk_bytes, networked: false, ..pooled.clone() };
-        let period = division.as_ref().map_or(1, |division| division.period);
+        let period = division.as_ref().map_or(1, |division| division.periods()[0]);
         let lead_bytes = |thrift| match thrift {
             Thrift::None if seats.len() > 1 => {
                 LEAD_SHARE * self.accounts[0].state_bytes() / seats.len() as f64
@@ -93,6 +94,7 @@ impl Summary {
             Windows { lag, ..WINDOWS }
         };
         let rings = |thrift| {
+            let period = division.as_ref().map_or(1, |division| division.period);
             let period = if thrift == Thrift::None { period } else { 0 };
             self.ring_bytes.get(period).copied().unwrap_or(0.0)
         };

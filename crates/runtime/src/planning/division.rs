@@ -9,8 +9,13 @@ use serde::{Deserialize, Serialize};
 
 /// Between machines, a crossing takes longer than the usual sweep of a block of the main job.
 pub(super) const LONG_PERIOD: usize = 2;
+/// Among so many machines, some link is late for most batches of that period.
+const MANY_MACHINES: usize = 16;
+pub(super) const LONGEST_PERIOD: usize = 3;
 /// With halos that make the fields larger than this, it costs more work and snapshots than it saves.
 const MOST_SWELLING: f64 = 1.6;
+/// The same for the longest period.
+const MOST_SWELLING_OF_MANY: f64 = 1.8;
 
 /// How much a block may grow as cuts slide. It is the first that adds no more than `DEAREST_LEEWAY`
 /// to the reverse pass, since that room is taken from the snapshots.
@@ -62,7 +67,9 @@ pub(super) struct Divided {
 
 impl Divided {
     fn suits_period(&self) -> bool {
-        self.is_networked() && self.field_shares.iter().sum::<f64>() <= MOST_SWELLING
+        let is_longest = self.division.as_ref().is_some_and(|it| it.period == LONGEST_PERIOD);
+        let most = if is_longest { MOST_SWELLING_OF_MANY } else { MOST_SWELLING };
+        self.is_networked() && self.field_shares.iter().sum::<f64>() <= most
     }
 
     pub fn is_networked(&self) -> bool {
@@ -165,9 +172,10 @@ impl Summary {
                         .flatten()
                         .unwrap_or(fixed))
                 };
-                let long =
-                    Some(self.divide(seats.clone(), LONG_PERIOD)).filter(Divided::suits_period);
-                let long = long.and_then(|long| plan(long).ok()).filter(is_roomy);
+                let longest =
+                    if rooms.len() < MANY_MACHINES { LONG_PERIOD } else { LONGEST_PERIOD };
+                let long = (LONG_PERIOD..=longest).rev().map(|it| self.divide(seats.clone(), it));
+                let long = long.filter(Divided::suits_period).flat_map(&plan).find(is_roomy);
                 long.map_or_else(|| plan(self.divide(seats, 1)), Ok)
             };
             match by(machines, MachineShare::power) {

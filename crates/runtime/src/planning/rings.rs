@@ -1,6 +1,6 @@
 //! The working memory of a block's tasks, found by laying out the sweeps that it will run.
 
-use super::division::LONG_PERIOD;
+use super::division::LONGEST_PERIOD;
 use crate::code::{Kind, SWEEP_TURNS, Sizes, lower_on_fields};
 use ebbtide_blocks::{Division, OWN_RING_BYTES, SWEEP_STEPS, Sketch};
 use ebbtide_ir::{Block, Inst, Op, Phase, Sweeps, Tables, Value};
@@ -38,7 +38,7 @@ pub(super) fn ring_bytes(
         }
         walk.most_bytes.saturating_sub(OWN_RING_BYTES) as f64
     };
-    (0..=LONG_PERIOD).map(of_period).collect()
+    (0..=LONGEST_PERIOD).map(of_period).collect()
 }
 
 struct Walk<'a> {
