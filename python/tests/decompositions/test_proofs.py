@@ -199,3 +199,21 @@ def test_a_rule_that_a_rank_with_no_gauge_would_skip_is_not_proved(gradient, col
             eb.add_misfit(samples**2)
 
     assert_refused(gradient, model, wrt="f")
+
+
+@pytest.mark.parametrize("use", ["edge", "cell"])
+def test_a_rule_that_a_rank_away_from_its_use_would_skip_is_not_proved(gradient, use):
+    def model_with(rule):
+        def model(comm, inputs):
+            grid, f = on_grid(comm, inputs)
+            south = grid.edge("south")
+            if use == "edge":
+                f = south.set(f, south.take(ruled(rule)(f)))
+            elif comm.rank == 0:
+                eb.add_misfit(ruled(rule)(f)[0, 0] ** 2)
+            eb.add_misfit(f**2)
+
+        return model
+
+    assert eb.trace(model_with(lambda g: 2 * g), INPUTS, ranks=4).rank_check == PROVED
+    assert_refused(gradient, model_with(lambda g: g + 0.1), wrt="f")

@@ -4,6 +4,7 @@
 use super::forms::{Forms, Layout, Layout::*};
 use crate::trace::terms::{Mark, hash};
 use ebbtide_ir::*;
+use rustc_hash::FxHashSet;
 
 impl<'a> Forms<'a> {
     pub(super) fn custom(&mut self, inst: &Inst, [forward, rule]: [&'a Block; 2], depth: usize) {
@@ -17,7 +18,11 @@ impl<'a> Forms<'a> {
         let rule_formula = match is_exact {
             true => Some(0),
             false if may_be_skipped => None,
-            false => self.rule(inst, &forward.results, rule, depth),
+            // So may a rank that lacks the edge or the row in which the result is used. It is enough
+            // that the serial run then has no formula.
+            false => self
+                .rule(inst, &forward.results, rule, depth)
+                .filter(|_| self.steps.is_none() || self.keeps_zero(rule, inst.outs.len())),
         };
         for (position, (&out, &result)) in inst.outs.iter().zip(&forward.results).enumerate() {
             let ruled = |((formula, placing), rule)| (hash((formula, rule, position)), placing);
@@ -25,6 +30,40 @@ impl<'a> Forms<'a> {
             self.rounded.extend(self.rounded.contains(&result).then_some(out));
             self.note_loss(out, &[&[result], &rule.results[..]].concat(), inst.site);
         }
+    }
+
+    /// Whether a rule that has been followed plainly gives zeros if its `count` cotangents are zero.
+    fn keeps_zero(&self, rule: &Block, count: usize) -> bool {
+        let all = |x: &Value, test: fn(&f64) -> bool| {
+            self.numbers[x.0 as usize].is_some_and(|numbers| numbers.iter().all(test))
+        };
+        let is_zero =
+            |zeros: &FxHashSet<Value>, x: &Value| zeros.contains(x) || all(x, |&x| x == 0.0);
+        let mut zeros =
+            FxHashSet::from_iter(rule.params[rule.params.len() - count..].iter().copied());
+        for Inst { op, args, outs, .. } in &rule.insts {
+            let zero = |at: usize| is_zero(&zeros, &args[at]);
+            let bounded =
+                |test| (0..2).all(|at| zero(at) || all(&args[at], test)) && (zero(0) || zero(1));
+            let keeps = match op {
+                Op::Unary(Unary::Cast | Unary::Neg | Unary::Abs | Unary::Sign | Unary::Tanh) => {
+                    zero(0)
+                }
+                Op::Binary(Binary::Mul | Binary::Scale) => zero(0) || zero(1),
+                Op::Binary(Binary::Add | Binary::Sub) | Op::Update { .. } => zero(0) && zero(1),
+                Op::Binary(Binary::Min) => bounded(|&x| x >= 0.0),
+                Op::Binary(Binary::Max) => bounded(|&x| x <= 0.0),
+                Op::Select => zero(1) && zero(2),
+                Op::Scatter { .. } => zero(0) && zero(2),
+                Op::Tridiagonal { .. } => zero(3),
+                Op::Reshape | Op::Broadcast | Op::Transpose { .. } | Op::Gather { .. } => zero(0),
+                Op::Slice(_) | Op::Window { .. } | Op::Reduce { .. } | Op::Cumsum { .. } => zero(0),
+                Op::Binary(Binary::Div) | Op::StartSum { .. } | Op::FinishSum { .. } => zero(0),
+                _ => false,
+            };
+            zeros.extend(outs.iter().filter(|_| keeps));
+        }
+        rule.results.iter().all(|x| is_zero(&zeros, x))
     }
 
     fn hand_on(&mut self, from: &[Value], to: &[Value], site: Site) {
