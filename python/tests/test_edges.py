@@ -107,3 +107,13 @@ def test_work_on_reversed_layers_has_numpys_bits(forward, seed):
         return x[::-1]
 
     np.testing.assert_array_equal(outputs_of(forward, write), write(None, INPUTS["f"], None))
+
+
+def test_a_whole_input_may_have_the_extents_of_a_blocks_arrays(gradient):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (12, 12), halo=2)
+        eb.add_misfit(grid.read(inputs["f"]) * inputs["w"][:][6:18, 6:18])
+
+    inputs = {"f": RNG.random((12, 12)), "w": np.ones((24, 24))}
+    result = gradient(model, inputs, wrt="w", ranks=1)
+    np.testing.assert_array_equal(result.gradient["w"], np.pad(inputs["f"], 6))
