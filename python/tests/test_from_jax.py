@@ -43,6 +43,14 @@ def places(x):
     return (5 * x[0]).astype(int)
 
 
+def large(x):
+    return (2e9 * x).astype(jnp.int32)
+
+
+def hashed(x):
+    return lax.fori_loop(0, 3, lambda _, n: n * 1103515245 + 12345, large(x)) % 7
+
+
 FUNCTIONS = {
     "a network": lambda x: jax.nn.gelu(jax.nn.relu(x @ W) - 0.3, approximate=False),
     "sigmoids": lambda x: jax.nn.sigmoid(x) * lax.erf(2 * x) + lax.erfc(3 * x) + jax.nn.softplus(x),
@@ -69,6 +77,13 @@ FUNCTIONS = {
     "a solve": lambda x: lax.linalg.tridiagonal_solve(
         x[0].at[0].set(0), 4 + x[1], x[2].at[-1].set(0), x.T
     ),
+    "a solve that is dominant by columns": lambda x: lax.linalg.tridiagonal_solve(
+        jnp.array([0.0, 0.1, 8]), jnp.array([1.0, 12, 1]), jnp.array([3, 0.1, 0]), x[:3]
+    ),
+    "a hash": lambda x: x * hashed(x),
+    "sums that wrap": lambda x: x * ((large(x) - large(x[::-1])) % 7 + lax.cumsum(large(x)) % 5),
+    "casts that wrap": lambda x: x * ((1e12 * x).astype(int).astype(jnp.int32) % 7),
+    "casts that saturate": lambda x: x * (large(2 * x) % 7),
     "noise": lambda x: jax.checkpoint(jnp.sin)(x) * jax.random.normal(jax.random.key(0), x.shape),
     "a forward rule": lambda x: jax.jit(steeper)(x, places(x)) * lax.stop_gradient(x),
     "a reverse rule": lambda x: jnp.where(*halved(x, x**2)[::-1], x),
@@ -140,6 +155,8 @@ def test_a_loop_needs_its_most_turns_and_its_slopes():
     [
         (eb.from_jax(lax.erf_inv), "`erf_inv` cannot be traced"),
         (eb.from_jax(lambda x: x.astype(np.float32)), "in float32"),
+        (eb.from_jax(lambda x: x * (places(x).astype(np.uint32) - 9)), "in uint32"),
+        (eb.from_jax(lambda x: x * (places(x) * 2**50 * 2**14 % 7)), r"2\^53"),
         (jax.jit(jnp.sin), "eb.from_jax"),
         (jnp.sin, "eb.from_jax"),
         (jnp.sum, "eb.from_jax"),
@@ -151,6 +168,15 @@ def test_a_loop_needs_its_most_turns_and_its_slopes():
 def test_refusals_say_what_to_do(function, words):
     with pytest.raises(Exception, match=words):
         gradient_of(function)
+
+
+def test_a_solve_that_needs_pivots_fails_the_job():
+    def solve(x):
+        bands = x[0].at[0].set(0), x[1].at[0].set(1e-18), x[2].at[-1].set(0)
+        return lax.linalg.tridiagonal_solve(*bands, x.T)
+
+    with pytest.raises(eb.Error, match="diagonally dominant"):
+        gradient_of(eb.from_jax(solve))
 
 
 def test_the_sigmoids_of_scipy_are_traced():

@@ -9,7 +9,7 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.tracing.array import Operand, asarray, refuse, type_of
 from ebbtide.tracing.control import count_of
-from ebbtide.tracing.jax_primitives import RULES, select
+from ebbtide.tracing.jax_primitives import RULES, in_32_bits, select
 from ebbtide.tracing.positions import note_position
 
 CALLS = {"jit": "jaxpr", "pjit": "jaxpr", "closed_call": "call_jaxpr", "remat2": "jaxpr"}
@@ -134,7 +134,9 @@ class _Follower:
                 f"this JAX function computes `{name}` in {dtype}, but traced arrays hold float64, "
                 "int64 or bool. Give its layers and casts `dtype=jnp.float64`"
             )
-        found = RULES[name](*map(_operand, x), **settings)
+        x = [*map(_operand, x)]
+        is_narrow = all(out.aval.dtype == np.int32 for out in equation.outvars)
+        found = in_32_bits(name, x, settings) if is_narrow else RULES[name](*x, **settings)
         return found if equation.primitive.multiple_results else [found]
 
     def _custom(self, equation: Any, x: list[Any]) -> Sequence[Any]:

@@ -9,9 +9,12 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.tracing.array import Function, Operand, asarray, refuse, type_of
+from ebbtide.tracing.control import check
 from ebbtide.tracing.numerics import tridiagonal
 
 RULES: dict[str, Callable[..., Any]] = {}
+#: By which a diagonal that was computed as the sum of its neighbours may fall short of that.
+ROUNDING = 16 * float(np.finfo(float).eps)
 
 
 def select(which: Any, *cases: Any) -> Any:
@@ -24,6 +27,23 @@ def select(which: Any, *cases: Any) -> Any:
 
 def _divide(a: Any, b: Any) -> Any:
     return a / b if type_of(a).kind == "f" else np.sign(a) * np.sign(b) * (abs(a) // abs(b))
+
+
+def in_32_bits(name: str, x: Sequence[Any], settings: dict[str, Any]) -> Any:
+    """A primitive whose result is of int32. That wraps round, unless it is cast from a real."""
+    half = 2**31
+    if name == "convert_element_type" and type_of(x[0]).kind == "f":
+        return np.clip(x[0], -half, half - 1).astype(int)
+    if name == "mul":  # In two parts, since the whole product could pass 2^53.
+        a, b = (asarray(each) for each in x)
+        found = a * (b % 2**16) + a * (b // 2**16) % 2**16 * 2**16
+    else:
+        found = RULES[name](*x, **settings)
+
+    def wrapped(y: Any) -> Any:
+        return (asarray(y) + half) % (2 * half) - half
+
+    return [*map(wrapped, found)] if isinstance(found, list | tuple) else wrapped(found)
 
 
 SAME_NAMES = "abs sign floor ceil sqrt cbrt square exp exp2 expm1 log log1p sin cos tan sinh cosh"
@@ -79,6 +99,19 @@ def rule(name: str) -> Callable[[Function], Function]:
 
 
 def _tridiagonal(lower: Any, diagonal: Any, upper: Any, rhs: Any) -> Any:
+    """JAX pivots. A dominant diagonal makes that needless, in the transposed solve too."""
+    below, above = abs(lower[..., 1:]), abs(upper[..., :-1])
+    others = [(0, 0)] * (diagonal.ndim - 1)
+
+    def is_weak(before: Any, after: Any) -> Any:
+        beside = np.pad(before, [*others, (1, 0)]) + np.pad(after, [*others, (0, 1)])
+        return (abs(diagonal) < beside * (1 - ROUNDING)).any(-1)
+
+    check(
+        ~(is_weak(below, above) & is_weak(above, below)),
+        "JAX's `tridiagonal_solve` is traced without pivoting, so its matrix must be diagonally "
+        "dominant by rows or by columns. If yours needs no pivots, call `eb.tridiagonal`",
+    )
     return tridiagonal(lower[..., None], diagonal[..., None], upper[..., None], rhs, rhs.ndim - 2)
 
 
