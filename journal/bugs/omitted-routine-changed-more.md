@@ -17,5 +17,17 @@ defined assignment.
 **Cost.** A derived type with pointers is now unset by a routine that may write through them, even if it is
 INTENT(IN).
 
-**What is left.** The side effects of a defined operator, or of an assignment that is bound to a type,
-are still not followed.
+## Operators and bound assignments
+
+**How it showed.** An omitted routine held `n = b + 1`, whose defined `+` set a module's variable to 2. The
+job used the old value, 1. So it did after an assignment that was bound to a type. Without `omit`,
+`print *, b + 1` lost the same side effect, since only a name counted as a call.
+
+**Fix.** The text does not give the operands' types, so each operator and assignment of an omitted routine
+is taken for all the procedures that it may stand for, those of any type included. Elsewhere, an operator
+counts as a call if the source defines it and an operand may be no number.
+
+**Test.** `defined_operators_have_their_side_effects_or_spoil_them_if_omitted`.
+
+**Cost.** If a defined `+` has a side effect, an omitted routine that only adds numbers unsets that too. If
+it calls a bound procedure, such a routine is refused.

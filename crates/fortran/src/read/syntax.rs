@@ -312,20 +312,35 @@ impl Expr {
 
     /// Whether `test` holds for any path within it, those in subscripts and arguments included.
     pub fn any_path(&self, test: &mut dyn FnMut(&Path) -> bool) -> bool {
+        self.any_part(&mut |part| matches!(part, Self::Path(path) if test(path)))
+    }
+
+    /// Its outermost ones.
+    pub fn operators(&self) -> Vec<&Operator> {
         match self {
-            Self::Path(path) => any_path_within(path, test),
-            Self::Parenthesis(inner) | Self::Unary(_, inner) => inner.any_path(test),
-            Self::Complex(parts) => parts.iter().any(|part| part.any_path(test)),
-            Self::Chain(first, rest) => {
-                first.any_path(test) || rest.iter().any(|(_, each)| each.any_path(test))
-            }
-            Self::Array(_, items) => items.iter().any(|item| item.any_path(test)),
-            Self::ImpliedDo(control, items) => {
-                control.bounds().chain(items).any(|each| each.any_path(test))
-            }
-            Self::Range(parts) => parts.iter().flatten().any(|part| part.any_path(test)),
-            _ => false,
+            Self::Unary(operator, _) => vec![operator],
+            Self::Chain(_, rest) => rest.iter().map(|(operator, _)| operator).collect(),
+            _ => Vec::new(),
         }
+    }
+
+    /// Whether `test` holds for it or for any expression within it.
+    pub fn any_part(&self, test: &mut dyn FnMut(&Self) -> bool) -> bool {
+        test(self)
+            || match self {
+                Self::Path(path) => arguments_of(path).any(|each| each.value.any_part(test)),
+                Self::Parenthesis(inner) | Self::Unary(_, inner) => inner.any_part(test),
+                Self::Complex(parts) => parts.iter().any(|part| part.any_part(test)),
+                Self::Chain(first, rest) => {
+                    first.any_part(test) || rest.iter().any(|(_, each)| each.any_part(test))
+                }
+                Self::Array(_, items) => items.iter().any(|item| item.any_part(test)),
+                Self::ImpliedDo(control, items) => {
+                    control.bounds().chain(items).any(|each| each.any_part(test))
+                }
+                Self::Range(parts) => parts.iter().flatten().any(|part| part.any_part(test)),
+                _ => false,
+            }
     }
 }
 
@@ -366,7 +381,14 @@ impl Action {
 
     /// As [`Expr::any_path`], without the statements of its bodies.
     pub fn any_path(&self, test: &mut dyn FnMut(&Path) -> bool) -> bool {
-        let (paths, expressions): (Vec<&Path>, Vec<&Expr>) = match self {
+        let (paths, expressions) = self.parts();
+        paths.into_iter().any(|path| any_path_within(path, test))
+            || expressions.into_iter().any(|each| each.any_path(test))
+    }
+
+    /// What it sets or calls, and its other expressions.
+    pub fn parts(&self) -> (Vec<&Path>, Vec<&Expr>) {
+        match self {
             Self::Assign(path, value) | Self::Point(path, value) => (vec![path], vec![value]),
             Self::Call(path) => (vec![path], vec![]),
             Self::If(branches) | Self::Where(branches) => {
@@ -384,9 +406,7 @@ impl Action {
                 (vec![], options.iter().map(|each| &each.value).chain(items).collect())
             }
             _ => (vec![], vec![]),
-        };
-        paths.into_iter().any(|path| any_path_within(path, test))
-            || expressions.into_iter().any(|each| each.any_path(test))
+        }
     }
 }
 

@@ -290,7 +290,25 @@ impl Machine {
             }
             None => false,
         };
-        expression.any_path(&mut |path| is_call(path))
+        expression.any_part(&mut |part| match part {
+            Expr::Path(path) => is_call(path),
+            _ => part.operators().into_iter().any(|operator| self.may_be_defined(operator, part)),
+        })
+    }
+
+    /// Between numbers, an intrinsic operator keeps its own meaning.
+    fn may_be_defined(&self, operator: &Operator, operands: &Expr) -> bool {
+        let name = operator.generic_name();
+        let is_no_number = &mut |part: &Expr| match part {
+            Expr::Path(path) => match self.entity(&path[0].name, !path[0].lists.is_empty()) {
+                Some(Entity::Variable(view)) => !matches!(self.profile(&view).0, Type::Numeric(_)),
+                _ => true,
+            },
+            _ => matches!(part, Expr::Text(_)),
+        };
+        matches!(operator, Operator::Defined(_))
+            || (self.source.binding_names.contains(&name) || !self.specifics(&name).is_empty())
+                && operands.any_part(is_no_number)
     }
 
     pub(super) fn without_side_effects(&self, expression: &Expr, refusal: &str) -> Value {

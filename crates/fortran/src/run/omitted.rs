@@ -23,6 +23,8 @@ struct Reach {
     arguments: FxHashMap<*const Unit, Vec<Name>>,
     /// The variables that outlive the call.
     lasting: Vec<(Rc<Scope>, Name)>,
+    /// By operator, the procedures that any type binds to it.
+    bound: FxHashMap<Name, Vec<Procedure>>,
     /// Whether it may move within a file.
     moves_files: bool,
 }
@@ -49,6 +51,7 @@ impl Machine {
                 changed.extend(self.changed_by_call(&mut reach, path, false));
                 false
             });
+            changed.extend(self.changed_by_operators(&mut reach, &argument.value));
         }
         for changed in &changed {
             if let Expr::Path(path) = changed
@@ -207,11 +210,8 @@ impl Machine {
         match action {
             Action::Assign(path, value) => {
                 changed.push(path[0].name.clone());
-                if self.record_at(path).is_some() {
-                    for procedure in self.specifics(&ASSIGNMENT.into()) {
-                        self.follow(reach, &procedure);
-                    }
-                }
+                let operands = self.changed_operands(reach, &ASSIGNMENT.into(), value);
+                changed.extend(operands.iter().filter_map(root));
                 changed.extend(self.shared_with(path, value));
             }
             // What has another name may be changed through that.
@@ -276,6 +276,63 @@ impl Machine {
                 .extend(self.changed_by_call(reach, path, is_subroutine).iter().filter_map(root));
             false
         });
+        let (paths, expressions) = action.parts();
+        for each in paths.into_iter().flat_map(arguments_of).map(|x| &x.value).chain(expressions) {
+            changed.extend(self.changed_by_operators(reach, each).iter().filter_map(root));
+        }
+    }
+
+    fn changed_by_operators(&self, reach: &mut Reach, expression: &Expr) -> Vec<Expr> {
+        let mut changed = Vec::new();
+        expression.any_part(&mut |part| {
+            for operator in part.operators() {
+                changed.extend(self.changed_operands(reach, &operator.generic_name(), part));
+            }
+            false
+        });
+        changed
+    }
+
+    /// Follows all that an operator or assignment may stand for, since the text does not give the
+    /// operands' types. Those are INTENT(IN), so they can change only through pointers.
+    fn changed_operands(&self, reach: &mut Reach, name: &Name, operands: &Expr) -> Vec<Expr> {
+        let bound = reach.bound.entry(name.clone()).or_insert_with(|| self.bound_to(name)).clone();
+        let mut changed = Vec::new();
+        for procedure in self.specifics(name).iter().chain(&bound) {
+            let (unit, own) = (&procedure.unit, self.follow(reach, procedure));
+            let given = unit.dummies.iter().skip(usize::from(&**name == ASSIGNMENT));
+            for dummy in given.filter(|dummy| own.contains(dummy)) {
+                operands.any_path(&mut |path| {
+                    if let Some((owner, own)) = self.owner(&path[0].name)
+                        && let Some(declared) = owner.unit.declared.get(&own)
+                        && (unit.declared[dummy].is_pointer
+                            || self.holds_pointers(&owner, declared))
+                    {
+                        changed.push(Expr::named(&path[0].name));
+                    }
+                    false
+                });
+            }
+        }
+        changed
+    }
+
+    /// What any type of the source binds to a generic name, or overrides that with.
+    fn bound_to(&self, generic: &Name) -> Vec<Procedure> {
+        if !self.source.binding_names.contains(generic) {
+            return Vec::new();
+        }
+        let modules = self.source.modules.keys().filter_map(|name| self.module(name));
+        let others = self.source.units.iter().map(|unit| Scope::lasting(unit.clone(), None));
+        let scopes = Vec::from_iter(modules.chain(others));
+        let types = || scopes.iter().flat_map(|x| x.unit.types.values().map(move |ty| (x, ty)));
+        let names = types().filter_map(|(_, ty)| ty.generics.get(generic)).flatten();
+        let bound = |name| {
+            types().filter_map(move |(x, ty)| self.procedure(x, &ty.bindings.get(name)?.procedure))
+        };
+        let found = names.flat_map(bound).collect();
+        scopes.iter().filter(|x| x.unit.role != Role::Module).for_each(|x| x.clear());
+        found
     }
 
     /// The arguments that a path may change, if it is a call.

@@ -136,6 +136,65 @@ fn an_omitted_routine_spoils_what_it_could_change_indirectly() {
 }
 
 #[test]
+fn defined_operators_have_their_side_effects_or_spoil_them_if_omitted() {
+    let scratch = ["c", "d", "g", "h", "k"].map(Into::into).into();
+    let options = Options { omit: vec!["o".into()], scratch, ..Options::default() };
+    let body = |argument: &str, omitted: &str, result: &str| {
+        format!(
+            "call inner(y); end
+            subroutine inner(y); use m; real(8) :: y(1)
+            g = 1; h = 1; k = 1; c%p => h; call o({argument}); y = {result}; end
+            module m; real(8), target :: g, h, k
+            type view; real(8), pointer :: p; end type
+            type plain; real(8) :: v = 0; end type
+            type tied; real(8) :: v = 0
+            contains
+            procedure :: put, times, minus
+            generic :: assignment(=) => put
+            generic :: operator(*) => times
+            generic :: operator(-) => minus
+            end type
+            type, extends(tied) :: heir
+            contains
+            procedure :: minus => less
+            end type
+            type(view) :: c; type(plain) :: b; type(tied) :: d; type(heir) :: e
+            interface operator(.next.); module procedure next; end interface
+            interface operator(.wipe.); module procedure wipe; end interface
+            interface operator(+); module procedure plus; end interface
+            contains
+            integer function next(i); integer, intent(in) :: i; g = 2; next = i; end function
+            integer function wipe(a); type(view), intent(in) :: a; a%p = 2; wipe = 1; end function
+            integer function plus(a, i); type(plain), intent(in) :: a; integer, intent(in) :: i; g = 2; plus = i; end function
+            integer function times(a, i); class(tied), intent(in) :: a; integer, intent(in) :: i; g = 2; times = i; end function
+            integer function minus(a); class(tied), intent(in) :: a; minus = 1; end function
+            integer function less(a); class(heir), intent(in) :: a; g = 2; less = 1; end function
+            subroutine put(a, z); class(tied), intent(inout) :: a; type(view), intent(in) :: z; z%p = 2; end subroutine
+            subroutine o(i); integer :: i, n(1); {omitted}; end subroutine"
+        )
+    };
+    for (argument, omitted, result) in [
+        (".next. 1", "continue", "g"),
+        (".wipe. c", "continue", "h"),
+        ("1", "n = .next. 1", "g"),
+        ("1", "n(.next. 1) = k", "g"),
+        ("1", "n = .wipe. c", "h"),
+        ("1", "n = b + 1", "g"),
+        ("1", "n = d * 1", "g"),
+        ("1", "n = -e", "g"),
+        ("1", "d = c", "h"),
+    ] {
+        assert_refused(&options, &body(argument, omitted, result), &["`o` may change"]);
+        assert_eq!(outcome(&options, &body(argument, omitted, "k")).map(|y| y[0]), Ok(1.0));
+    }
+    let options = Options { omit: Vec::new(), ..options };
+    for item in [".next. 1", "b + 1", "d * 1", "-e"] {
+        let printed = body("1", &format!("print *, {item}"), "g");
+        assert_eq!(outcome(&options, &printed).map(|y| y[0]), Ok(2.0), "{item}");
+    }
+}
+
+#[test]
 fn what_is_too_large_or_would_not_end_is_refused() {
     let options = Options { most_statements: 100_000, ..Options::default() };
     let deep = format!("y = {}1{}", "(".repeat(5000), ")".repeat(5000));
