@@ -109,11 +109,13 @@ def test_work_on_reversed_layers_has_numpys_bits(forward, seed):
     np.testing.assert_array_equal(outputs_of(forward, write), write(None, INPUTS["f"], None))
 
 
-def test_a_whole_input_may_have_the_extents_of_a_blocks_arrays(gradient):
+@pytest.mark.parametrize(("y", "x"), [(6, 6), (0, 12), (3, 7)])
+def test_a_whole_input_may_have_the_extents_of_a_blocks_arrays(gradient, y, x):
     def model(comm, inputs):
         grid = eb.Grid(comm, (12, 12), halo=2)
-        eb.add_misfit(grid.read(inputs["f"]) * inputs["w"][:][6:18, 6:18])
+        eb.add_misfit(grid.read(inputs["f"]) * inputs["w"][:][y : y + 12, x : x + 12])
 
     inputs = {"f": RNG.random((12, 12)), "w": np.ones((24, 24))}
     result = gradient(model, inputs, wrt="w", ranks=1)
-    np.testing.assert_array_equal(result.gradient["w"], np.pad(inputs["f"], 6))
+    expected = np.pad(inputs["f"], [(y, 12 - y), (x, 12 - x)])
+    np.testing.assert_array_equal(result.gradient["w"], expected)

@@ -283,10 +283,6 @@ impl<'a> Writer<'a> {
             (area(corner, plane), self.framing.margin as isize, self.framing.shape);
         let is_on_frame =
             (0..2).all(|i| area[i].start >= -margin && area[i].end + margin <= frame[i] as isize);
-        // Its window would move nothing, and the reverse pass would take the array for a field.
-        if dtype == DType::Float && plane == frame && corner == [-margin; 2] {
-            return self.refuse("a slice of an array that has just the extents of their own");
-        }
         if dtype != DType::Float || plane[0].min(plane[1]) > NEAR || !is_on_frame {
             return self.copied_in(x, corner);
         }

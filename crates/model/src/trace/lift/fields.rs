@@ -45,8 +45,13 @@ impl Writer<'_> {
 
     /// Its last two extents are the frame's, or the grid's, which are less.
     pub fn window(&mut self, x: Value, offset: &[isize], shape: &[usize]) -> Built<Value> {
-        let is_field = shape.ends_with(&self.framing.shape);
-        let ty = Type { is_field, ..Type::new(self.b.type_of(x).dtype, shape) };
+        let (is_field, from) = (shape.ends_with(&self.framing.shape), self.b.type_of(x));
+        // Its transpose would keep the frame's extents, and so give that array a field's cotangent.
+        if from.dtype == DType::Float && !from.is_field && from.shape.ends_with(&self.framing.shape)
+        {
+            return self.refuse("a slice of an array that has just the extents of their own");
+        }
+        let ty = Type { is_field, ..Type::new(from.dtype, shape) };
         let is_same = *self.b.type_of(x) == ty && offset.iter().all(|&by| by == 0);
         if is_same { Ok(x) } else { self.emit(Op::Window { offset: offset.into() }, &[x], &ty) }
     }
