@@ -8,6 +8,8 @@
    after slow machines still undo the gain? The answer orders the next work, so it needs the same 32 machines as the first.
 3. **The first pass.** It gained nothing from lanes. Is that the four fused steps, the bisected boxes, the queue's window or the lanes' grain? A relay on one machine has favoured four steps, and has no long tail. Only 32
    machines have boxes with neighbours on all sides and the real delays, so a scratch build runs eight variants of a short forward run there in turn.
+5. **Sliding cuts.** The path lies on [robbed machines](robbed-machines.md). How much of the wait goes if those get no cells, and what is on the path then? Robberies cannot be ordered, so this too needs the 32.
+6. **The verdict.** What does the whole job take with the product's defaults, three times and beside 0.4.0, and what does a destroyed machine add? Both aims are stated for 32 machines.
 
 ## 0.4.0 on 32 machines
 
