@@ -8,7 +8,7 @@ period of the exchanges, and eight variants of those had changed nothing.
 ## The critical path
 
 A scratch build recorded when each job became ready and what had made it so: another job, a message, or the caller. Following those causes back from the end gives the one chain that set the wait,
-across all machines. The job was the main one for 2,400 steps, with fixed shares by each machine's speed alone.
+across all machines. The commit "Keep the scratch tools that trace a job's critical path" has the patch and its scripts. The job was the main one for 2,400 steps, with fixed shares by each machine's speed alone.
 
 | Seconds on the critical path | First pass | Reverse |
 |---|---|---|
@@ -45,7 +45,53 @@ in the order in which they ran, on 27 machines and then on all 32, with a scratc
 | **Has a plain loop of the lowest class** | **12.7** | |
 | Has such a loop that calls `sched_yield`, with the engine's threads niced | | 24.9 |
 
-The plain loop won all three times, by 1.4, and cut the stolen time of most robbed machines by half or more. A host takes `pause` for a wish to give way, which is why spinning had never helped.
+The plain loop won all three times, by 1.4, and again by 1.3 on other machines (20.4 s against 26.5), and cut the stolen time of most robbed machines by half or more. I suppose that a host takes `pause` for a wish to give way.
 The weather changes as much between two runs, so the other rows prove little. `worker/src/theft.rs` starts such loops only once a machine has been robbed, and only if the job has all its cores.
 
-Choosing CUBIC in place of BBR for the links showed no clear gain: 18.8 + 29.8 and 14.5 + 26.4 s, against 17.7 + 40.1 in a cold first run, with like delays on the wire.
+## Leaving them out
+
+Each round carries the part of a machine's time that was stolen lately. The [balancer](sliding-cuts.md) prices a batch at its work plus a stall that grows with that part, and spares the worst machines as far
+as that pays. A core that is kept awake also shows whether a spared machine is still robbed. These are gradients of 7,200 steps on one set of 32 machines, once each, whose floor was about 25 s.
+
+| In the order in which they ran | Wait, s | First pass + reverse | Repeats from the log | Sent, GB |
+|---|---|---|---|---|
+| A stall of 120 ms times the theft, and leaving the log at 1.25 times the work | 95 | 31 + 59 | 10% | 102 |
+| 40 ms, with pinned threads, two strips, CUBIC, and batches of 12 and 10 steps | 64 | 20 + 42 | 35% | 106 |
+| That with fixed cuts | 66 | 25 + 40 | all | 56 |
+| Sliding again, with batches of 8 and 6, and leaving the log at 1.6 | 61 | 25 + 35 | 89% | 58 |
+| **0.4.0** | **156** | 46 + 101 | | 52 |
+| 100 ms times the theft beyond 7%, with batches of 16 and 6 | 68 | 18 + 44 | 7% | 130 |
+| That with batches of 12 and 6, in a calmer minute | 55 | 19 + 34 | 76% | 68 |
+
+**I expected two to three times from leaving machines out, and have shown a tenth at most.** These hosts were milder than the first set, and keeping cores awake had already removed much of the theft. What we learnt:
+
+- **A theft under about 7% is harmless.** The first rule, which was linear, left out up to 13 machines and was slower than fixed cuts: 20.4 s against 17.2 for a forward run.
+- **Leaving the log is dear.** A reversed step takes about 4 ms on it, with the cores 70 to 90% busy, and 6 ms or more off it. Each stretch of repeats begins with no past for the packer, so the traffic
+  doubles. The product leaves the log only at twice the work, and counts half the stall in reverse. It may also go back to the log.
+- **A bad spell is still slow.** The whole job took 210 s on those machines later, with six to ten of them robbed. It made 77 decisions, read 23% of its repeats from the log, and twice stood nearly still for 5 s.
+  That build lacked the halved stall, the way back, and [stretches of twice the length](every-second-state.md). The product's last rules have run only on calm machines.
+
+## The other changes
+
+These are plain forward runs of 7,200 steps on the same machines, in seconds. Pairs ran in turn.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Each thread pinned, beside the loops that keep cores awake | 17.9, 13.8, 15.2 | 15.9, 13.2, 13.4 | yes |
+| Batches of 12 steps and two strips, in place of 8 and bands | 15.9 | 13.7 | yes, with 16 steps, from 16 machines on |
+| CUBIC in place of BBR | 13.6, 14.1 | 13.0, 12.5 | yes |
+| A grain of 4 rows in place of about 15 | 13.2, 13.4 | 13.0, 14.1 | no |
+| That, and patches of 8 rows | 13.2, 13.4 | 13.9, 13.8 | no |
+| Patches of 48 rows and 32 groups | 20.4 | 20.0 | no |
+| Batches of 16 steps and three strips, in place of 12 and two | 13.2, 13.4 | 13.4, 13.3 | only the 16 steps |
+| The engine's own threads spin, in place of those loops | 15.9 | 20.7 | no |
+| A checkpoint every 2 s | 13.0, 12.5 | 15.8, 14.7 | They come by their cost. |
+
+The two strips were never timed apart from the longer batches. Sixteen steps in a halo of 24 cells leave the 8 that the adjoint needs, and so have less margin than twelve.
+
+## What is next
+
+1. Run the last rules in a bad spell, and trace those standstills. I suspect old snapshots that must leave a robbed machine.
+2. Off the log, let a stretch's first batches be predicted from something, or make the log again ahead of its use.
+3. A first pass still takes about twice its work. Half of its path is the wire's tail, which was three times as long with snapshots and checkpoints as without.
+4. The simulation has no thefts. Only the balancer's own tests hold that rule, and no test covers `theft.rs`.
