@@ -4,27 +4,30 @@ use crate::faults::{Fault, Storm};
 use crate::scenes::runs_on;
 use crate::storage::until;
 use crate::users::{Plan, User};
-use crate::world::{machine_at, now, tell};
+use crate::world::{address, machine_at, now, tell};
 use crate::{blocks, chance};
-use ebbtide_protocol::{JobId, Stage, Status};
+use ebbtide_protocol::{Change, JobId, Stage, Status};
 use std::time::Duration;
 
 /// Steps and snapshots. The second can afford its anchors only if a checkpoint empties no queue.
 const ROOMY: [u64; 2] = [6000, 100];
 const CRAMPED: [u64; 2] = [3000, 50];
 const BRIEF: [u64; 2] = [400, 50];
+/// With room for its borders to slide.
+const UNCRAMPED: [u64; 2] = [400, u64::MAX];
 
 pub const DEAR: [(&str, fn()); 2] = [
     ("dear anchors", || a_loss_adds_few_repeats(CRAMPED)),
     ("dear second loss", || so_does_another_as_the_first_machine_wakes(CRAMPED)),
 ];
-pub const SCENES: [(&str, fn()); 6] = [
+pub const SCENES: [(&str, fn()); 7] = [
     ("anchors", || a_loss_adds_few_repeats(ROOMY)),
     ("second loss", || so_does_another_as_the_first_machine_wakes(ROOMY)),
     ("damaged anchors", anchors_that_are_damaged_in_every_copy_cost_only_time),
     ("damaged halos", a_damaged_halo_is_never_used),
     ("old halos", blocks_resume_with_no_old_halos_to_clear),
-    ("loss in a move", a_machine_may_be_lost_while_the_borders_move),
+    ("loss in a move", a_machine_may_be_lost_while_another_is_left),
+    ("loss in a slide", a_machine_may_be_lost_while_the_borders_slide),
 ];
 
 fn a_loss_adds_few_repeats(size: [u64; 2]) {
@@ -89,22 +92,43 @@ fn blocks_resume_with_no_old_halos_to_clear() {
     assert_eq!(job.storm.world.network.shared().workers.caches.len(), 3 + 3);
 }
 
+fn a_machine_may_be_lost_while_the_borders_slide() {
+    let (mut job, [victim, _]) = Reversal::with_a_slow_machine(UNCRAMPED);
+    let shares = |status: &Status| Vec::from_iter(status.efforts.iter().map(|it| it.share));
+    let first = until(&mut job.storm, &job.user, job.job, |status| status.efforts.len() == 3);
+    let (planned, end) = (shares(&first), now() + Duration::from_secs(300));
+    let sliding = until(&mut job.storm, &job.user, job.job, move |status| {
+        assert!(now() < end, "the borders do not slide");
+        shares(status).iter().zip(&planned).any(|(now, then)| (now - then).abs() > 0.02)
+    });
+    assert_eq!(sliding.recoveries, 0);
+    job.lose_soon(victim);
+    let resumed = until(&mut job.storm, &job.user, job.job, |status| {
+        status.recoveries > 0 && runs_on(status, 3)
+    });
+    let (from, saved) = (resumed.resumed_from.unwrap(), sliding.checkpoint.unwrap());
+    assert!(from.fraction >= saved.fraction, "the last checkpoint was given up");
+    job.storm.relent();
+    job.finish();
+}
+
 /// The old division has ended, and the new one has no checkpoint yet.
-fn a_machine_may_be_lost_while_the_borders_move() {
-    let mut job = Reversal::submit(BRIEF);
-    let before = until(&mut job.storm, &job.user, job.job, |status| status.checkpoint.is_some());
-    let [slow, victim] = [(); 2].map(|()| machine_at(&before.nodes[chance::below(3)]));
+fn a_machine_may_be_lost_while_another_is_left() {
+    let (mut job, [victim, drained]) = Reversal::with_a_slow_machine(BRIEF);
+    let drain = |job: &mut Reversal, undo| {
+        let (operator, address) = (User { name: "admin", ..job.user.clone() }, address(drained));
+        job.storm.complete("a drain", operator.change(Change::Drain { address, undo }));
+    };
     let network = job.storm.world.network.clone();
-    network.shared().workers.speeds = (0..4).map(|it| if it == slow { 0.5 } else { 1.0 }).collect();
     let newest_worker = || network.shared().workers.running.keys().max().copied();
     let (old, end) = (newest_worker(), now() + Duration::from_secs(300));
+    drain(&mut job, false);
     while newest_worker() <= old {
         assert!(now() < end, "the job does not move");
         job.storm.pass(Duration::from_millis(20));
     }
-    job.storm.pass(chance::millis(0..1000));
-    job.storm.hold([Fault::Crash, Fault::Pause][chance::below(2)](victim));
-    job.user.machines.retain(|&machine| machine != victim);
+    drain(&mut job, true);
+    job.lose_soon(victim);
     let moved = until(&mut job.storm, &job.user, job.job, |status| status.recoveries > 0);
     let resumed = until(&mut job.storm, &job.user, job.job, |status| {
         status.recoveries > 1 && runs_on(status, 3)
@@ -126,6 +150,24 @@ struct Reversal {
 impl Reversal {
     fn new(size: [u64; 2]) -> Self {
         Self::submit(size).turned()
+    }
+
+    /// From its first checkpoint on. It also draws two of the job's machines.
+    fn with_a_slow_machine(size: [u64; 2]) -> (Self, [usize; 2]) {
+        let mut job = Self::submit(size);
+        let before = until(&mut job.storm, &job.user, job.job, |it| it.checkpoint.is_some());
+        let [slow, victim] = [(); 2].map(|()| chance::below(3));
+        let [slow, victim, other] =
+            [slow, victim, victim + 1].map(|it| machine_at(&before.nodes[it % 3]));
+        let speeds = (0..4).map(|it| if it == slow { 0.5 } else { 1.0 }).collect();
+        job.storm.world.network.shared().workers.speeds = speeds;
+        (job, [victim, other])
+    }
+
+    fn lose_soon(&mut self, victim: usize) {
+        self.storm.pass(chance::millis(0..1000));
+        self.storm.hold([Fault::Crash, Fault::Pause][chance::below(2)](victim));
+        self.user.machines.retain(|&machine| machine != victim);
     }
 
     fn turned(mut self) -> Self {
