@@ -67,7 +67,7 @@ as that pays. A core that is kept awake also shows whether a spared machine is s
 
 - **A theft under about 7% is harmless.** The first rule, which was linear, left out up to 13 machines and was slower than fixed cuts: 20.4 s against 17.2 for a forward run.
 - **Leaving the log is dear.** A reversed step takes about 4 ms on it, with the cores 70 to 90% busy, and 6 ms or more off it. Each stretch of repeats begins with no past for the packer, so the traffic
-  doubles. The product leaves the log only at twice the work, and counts half the stall in reverse. It may also go back to the log.
+  doubles. The product charges that a usual block's work again, and counts half the stall in reverse. It may also go back to the log.
 - **A bad spell is still slow.** The whole job took 210 s on those machines later, with six to ten of them robbed. It made 77 decisions, read 23% of its repeats from the log, and twice stood nearly still for 5 s.
   That build lacked the halved stall, the way back, and [stretches of twice the length](every-second-state.md). The product's last rules have run only on calm machines.
 

@@ -16,8 +16,8 @@ const MEMORY_S: f64 = 5.0;
 const MEMORY_LOOKS: f64 = 4.0;
 /// Cuts that come so near to the best are as good.
 const TOLERANCE: f64 = 1.03;
-/// How many times their work steps take when their repeats have no log, and so wait for the network.
-const WITHOUT_LOG: f64 = 2.0;
+/// What steps wait for the network when their repeats have no log, over a usual block's work.
+const WITHOUT_LOG: f64 = 1.0;
 /// What a move costs, with the way back: so many batches, and at least so long.
 const MOVE_BATCHES: f64 = 1.0;
 const MOVE_S: f64 = 0.05;
@@ -118,7 +118,7 @@ impl Balancer {
         }
 
         let of_repeats =
-            if matches!(prospect, Prospect::Repeats(_, false)) { 1.0 } else { WITHOUT_LOG };
+            if matches!(prospect, Prospect::Repeats(_, false)) { 0.0 } else { WITHOUT_LOG };
         let (legs, has_log, stalled) = match prospect {
             Prospect::FirstPass => (vec![[itinerary.newest(); 2]], false, batches),
             Prospect::Repeats(steps, has_log) => {
@@ -126,17 +126,18 @@ impl Balancer {
             }
         };
         // Of as many steps as the window had.
-        let time = |areas: &[Area], weather: &Weather, worth: f64| {
+        let time = |areas: &[Area], weather: &Weather, waits: f64| {
             let working = (0..areas.len()).filter(|&block| !areas[block].is_empty());
-            worth * steps * self.slider.time(areas, &weather.paces)
+            let usual = median(&weather.paces) * self.slider.planned_cost() / areas.len() as f64;
+            steps * (self.slider.time(areas, &weather.paces) + waits * usual)
                 + stalled * weather.stall_s(working)
         };
         let areas = |id| itinerary.division(id).areas();
-        let elsewhere = if has_log { WITHOUT_LOG } else { 1.0 };
+        let elsewhere = if has_log { WITHOUT_LOG } else { 0.0 };
         // A leg may also go back to where it first ran.
         let gain = |new: &[Area], weather| {
             let gain = |&[first, now]: &[DivisionId; 2]| {
-                let retraced = time(areas(first), weather, 1.0);
+                let retraced = time(areas(first), weather, 0.0);
                 let present =
                     if first == now { retraced } else { time(areas(now), weather, elsewhere) };
                 present - TOLERANCE * retraced.min(time(new, weather, elsewhere))
@@ -150,7 +151,7 @@ impl Balancer {
         let is_lasting = gain(&best, &self.lasting) > 0.0;
         let limit = time(&best, &self.lasting, of_repeats);
         let ids = (0..=itinerary.newest().0).map(DivisionId);
-        let is_abandoned = |&id: &DivisionId| time(areas(id), &self.lasting, 1.0) > limit;
+        let is_abandoned = |&id: &DivisionId| time(areas(id), &self.lasting, 0.0) > limit;
         let abandoned = (pays && is_lasting).then(|| ids.filter(is_abandoned).collect());
         self.saved_s = if pays { 0.0 } else { saved_s };
         let decision = Decision { abandoned: abandoned?, areas: best };

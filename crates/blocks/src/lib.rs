@@ -106,6 +106,8 @@ pub const STEPS_QUEUED: usize = steps_of(window::LEAST + 1)[0];
 const LEAST_LEAD: u64 = 16;
 /// The most, at the start of a job whose cuts may slide, and later.
 const SLIDING_LEADS: [u64; 2] = [8, 28];
+/// The most batches that such a job queues, since new cuts come after all of them.
+const SLIDING_WINDOW: u64 = 64;
 /// `LEAST_LEAD` in steps, if batches have the usual length.
 pub const STEPS_AHEAD: usize = steps_of(LEAST_LEAD)[0];
 /// An inner loop's turns are cut into sweeps too, since margins grow with every kernel.
@@ -194,7 +196,9 @@ impl Block {
         }
         let layout = Layout::of(frame, &peers.division, peers.block);
         let steps = [0, 1].map(|way| tuning.steps[way] * peers.division.periods()[way]);
-        Self::of(frame, layout, library, threads, Tuning { steps, ..tuning }, Some(peers))
+        let most = if peers.division.may_slide() { SLIDING_WINDOW } else { u64::MAX };
+        let window = tuning.window.map(|batches| batches.min(most));
+        Self::of(frame, layout, library, threads, Tuning { steps, window, ..tuning }, Some(peers))
     }
 
     fn of(

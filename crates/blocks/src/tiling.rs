@@ -48,7 +48,7 @@ impl Default for Tuning {
             steps: crate::SWEEP_STEPS,
             patch: [16, 8],
             // In reverse it holds one stretch of the schedule, and the repeats of the next.
-            window: [8, 64],
+            window: [8, 96],
             fused: crate::SWEEP_STEPS,
             followers: 4,
             thread_bytes: crate::OWN_RING_BYTES,

@@ -215,8 +215,11 @@ fn blocks_repeat_steps_from_kept_halos_whatever_becomes_of_their_disks() {
     };
     let [all, some, none] = [u64::MAX, 400_000, 0].map(|room| offline(&job, room));
     assert!(all > 300 && all > some && some > 0 && none == 0, "{all}, {some}, {none}");
-    job.plan.division = job.plan.division.map(|division| division.with_period(2));
-    assert!(offline(&job, u64::MAX) > 100);
+    let shortest = job.plan.division.clone().unwrap();
+    for period in [3, 2] {
+        job.plan.division = Some(shortest.clone().with_period(period));
+        assert!(offline(&job, u64::MAX) > 100, "{period}");
+    }
 
     // Only the first pass ends a sweep at each record, so about half of its halos are never read.
     let is_found = |offset: u64| {
