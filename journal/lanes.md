@@ -103,7 +103,7 @@ The last two rows are of a variant that halved a sweep's steps only if a batch h
 
 ## What is next
 
-1. **Find what the first pass waits for on [real machines](where-the-time-goes.md),** where it has gained nothing, and let cuts slide. Try `Tuning::fused` at two steps and one, `tasks_a_thread`, and `patch` there, since a relay's delays have no long tail.
+1. **The first pass** waited for [robbed machines](robbed-machines.md), and [cuts now slide](sliding-cuts.md). [Where the time goes](where-the-time-goes.md) has what is left.
 2. **Time it again on one machine.** In the figures above, the caller still waited for [sums](sums.md) once in each stretch, which limited how far repeats ran ahead.
 3. **Win back one machine's few percent.** Many short lanes are dear: with 64 in each sweep, the first pass of 256 x 256 takes twice as long as the old tiles did. A model that waits for a sum in
    every step has such lanes, and was not timed. I suspect the board's one lock, under which a woken job reads many other cores' progress.

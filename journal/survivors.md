@@ -92,7 +92,8 @@ lead added its rest to that wait, which is about 2 s in the main job's reverse p
 
 ## What is next
 
-1. **Destroy one of 32 real machines,** in each pass, and give one notice. All below depends on whether early sweeps still hide once the machines idle less.
+1. **Early sweeps do not hide on real machines.** One of 31 was destroyed in reverse, once, with a spare at hand. It was missed after 1.7 s, the new epoch's first steps ended about 9 s after the loss, and a
+   reversed step then took 6.8 ms in place of 4.6. So item 5 is needed. A loss in the first pass, one with no spare, and a notice have not been timed there.
 2. **Redoing** is half the time between two checkpoints in reverse, which real machines should now have about 5 s apart. They cost what the pacing guesses, a third of the time that they take to store.
    Sending them evenly, at a rate that queues no halo, might halve that.
 3. **Starting.** A block fetches the first piece of each shard in turn, for the fixed part and again for the rest. Its node could fetch them all while the worker starts. The store also repairs the lost

@@ -120,3 +120,37 @@ each job, and two jobs moved, so we gave the machines back after eleven runs. Al
 
 None beat the product's settings, and the threads waited for 52 to 79% of their time in all. So no single one of these settings looks like the cure. The next attempt should record what each stopped lane
 waits for, and when each patch is made, sent and received, and should hold the machines' shares fixed. It should also ask whether so many machines were rightly left out.
+
+## With sliding cuts
+
+[Robbed machines](robbed-machines.md) answers the fourth and fifth questions. The sixth was put to commit 5d3a876d on another set, with AVX2. Its hosts were calm, and its machines alike: alone they took 6.7 to 10.0 s
+for 2,000 steps, which gives a floor of 74 s. The planner used 31 of them. The balancer's charge for leaving the log was changed afterwards, but these runs read 98% of their repeats from it.
+
+| In order | Wait, s | First pass + reverse | Repeats | Over the floor |
+|---|---|---|---|---|
+| This commit | 150 | 45 + 100 | 19,758 | 2.0 |
+| 0.4.0, with compiling and one move | 242 | 49 + 186 | 33,462 | 3.3 |
+| This commit | 138 | 39 + 96 | 19,758 | 1.9 |
+| This commit | 147 | 54 + 89 | 19,758 | 2.0 |
+
+**That is 1.6 times as fast, where the aim is 3.5.** On hosts as calm as these, 3.5 lies below the floor, so only quicker kernels can reach it. On the busy ones, a shorter job gained 2.3 to 2.8. A plain forward run took
+53 s with 57% of waiting, which is no quicker than a first pass, and we have not found why. Between 3 and 5 s went outside the sweeps. The sampler followed a job of 7,200 steps on 30 machines, which took 52 s.
+
+| Percent of the cores' time | First pass, mean | Busiest | Reverse, mean | Busiest |
+|---|---|---|---|---|
+| Computing: kernels | 36.9 | 45.7 | 50.3 | 63.5 |
+| Computing: the engine, and fresh memory | 12.9 | 13.8 | 12.1 | 15.3 |
+| Sending, with packing | 10.0 | 9.3 | 6.0 | 5.9 |
+| Other programs | 2.0 | 1.4 | 1.8 | 1.9 |
+| Disk | 4.5 | 4.4 | 1.1 | 1.0 |
+| Waiting: spinning and waking | 2.2 | 2.2 | 2.5 | 2.8 |
+| **Waiting: idle** | **31.5** | **23.3** | **26.3** | **9.5** |
+| Stolen, which overlaps the rows above | 1.4 | 2.2 | 2.4 | 3.4 |
+| Sent, in MB/s | 52 | 50 | 38 | 30 |
+
+So the bottleneck has moved from waiting to work. What is left, in order:
+
+1. **The work is 1.4 floors.** Repeats and the first pass compute a mean margin of 16 cells round a box of about 170, and every second state is made twice. The log's ring could be narrower than the first pass's halo.
+2. **In reverse the busiest machines set the pace,** and the mean one idles for a quarter of the time. Shares are set by the first pass, in which borders weigh more.
+3. **A loss in reverse added about 33 s** to its own run's pace, with a spare at hand. The job stood still for 9 s, and its steps then took 6.8 ms in place of 4.6. So [early sweeps](survivors.md) no longer hide.
+4. **The first pass** still idles for a third of its time.

@@ -102,4 +102,7 @@ fn machines_that_are_robbed_get_no_cells_though_they_seem_quick() {
     assert_eq!(empty(&|block, _| if block % 11 == 0 { 0.3 } else { 0.02 }), (1, vec![0, 11, 22]));
     let passing = |block, round| if block % 11 == 0 && round < 20 { 0.3 } else { 0.0 };
     assert_eq!(empty(&passing), (2, vec![]));
+    // One machine of 32 is worth no more than the tolerance, so it waits for the next move.
+    let lone = |block, round| if block == 9 && round < 20 { 0.3 } else { 0.0 };
+    assert_eq!(empty(&lone), (1, vec![9]));
 }

@@ -102,7 +102,7 @@ fn a_machine_may_be_lost_while_the_borders_slide() {
         shares(status).iter().zip(&planned).any(|(now, then)| (now - then).abs() > 0.02)
     });
     assert_eq!(sliding.recoveries, 0);
-    job.lose_soon(victim);
+    job.lose_soon(victim, now());
     let resumed = until(&mut job.storm, &job.user, job.job, |status| {
         status.recoveries > 0 && runs_on(status, 3)
     });
@@ -127,8 +127,9 @@ fn a_machine_may_be_lost_while_another_is_left() {
         assert!(now() < end, "the job does not move");
         job.storm.pass(Duration::from_millis(20));
     }
+    let began = now();
     drain(&mut job, true);
-    job.lose_soon(victim);
+    job.lose_soon(victim, began);
     let moved = until(&mut job.storm, &job.user, job.job, |status| status.recoveries > 0);
     let resumed = until(&mut job.storm, &job.user, job.job, |status| {
         status.recoveries > 1 && runs_on(status, 3)
@@ -164,8 +165,8 @@ impl Reversal {
         (job, [victim, other])
     }
 
-    fn lose_soon(&mut self, victim: usize) {
-        self.storm.pass(chance::millis(0..1000));
+    fn lose_soon(&mut self, victim: usize, after: Duration) {
+        self.storm.pass((after + chance::millis(0..1000)).saturating_sub(now()));
         self.storm.hold([Fault::Crash, Fault::Pause][chance::below(2)](victim));
         self.user.machines.retain(|&machine| machine != victim);
     }
