@@ -8,8 +8,12 @@
    after slow machines still undo the gain? The answer orders the next work, so it needs the same 32 machines as the first.
 3. **The first pass.** It gained nothing from lanes. Is that the four fused steps, the bisected boxes, the queue's window or the lanes' grain? A relay on one machine has favoured four steps, and has no long tail. Only 32
    machines have boxes with neighbours on all sides and the real delays, so a scratch build runs eight variants of a short forward run there in turn.
+4. **The critical path.** Is the wait in lanes, in queues or on the wire, and does the prototype wait less on the same 32 machines?
 5. **Sliding cuts.** The path lies on [robbed machines](robbed-machines.md). How much of the wait goes if those get no cells, and what is on the path then? Robberies cannot be ordered, so this too needs the 32.
 6. **The verdict.** What does the whole job take with the product's defaults, three times and beside 0.4.0, and what does a destroyed machine add? Both aims are stated for 32 machines.
+7. **Shares in reverse.** The mean machine idles for a quarter of the reverse pass, and the busiest for a tenth. Is that because speeds change, or because a box costs otherwise in reverse than in the first pass?
+   Every block's time in every round will tell. Only 32 machines have both those boxes and the hosts' real changes.
+8. **Less work, and cheap losses.** What do quicker kernels and narrower margins gain there, what do copies of snapshots cost on real links, and what does a destroyed machine then add in each pass?
 
 ## 0.4.0 on 32 machines
 
