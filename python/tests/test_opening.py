@@ -1,17 +1,23 @@
 """`eb.open` reads times as their files state, joins every record once, and leaves arrays unread."""
 
+import gc
 import pickle
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
+import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
 from numpy.testing import assert_array_equal
+from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 import ebbtide as eb
 from ebbtide.files import Dataset, streams, unloaded
+from ebbtide.files.locking import in_library
+from ebbtide.files.versions import open_handles
 from ebbtide.gauges import command
 
 WHOLE = xr.Dataset(
@@ -207,6 +213,26 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
     assert [*pool.map(work, range(48))] == [[71] * 3] * 48
 """
     subprocess.run([sys.executable, "-c", script], check=True, timeout=300)
+
+
+@pytest.mark.parametrize("lock", [in_library, NETCDF4_PYTHON_LOCK], ids=["ours", "xarray's"])
+def test_a_dropped_file_is_not_closed_while_another_thread_reads(files, lock):
+    [path] = files(WHOLE)
+    eb.open(path)
+
+    def is_open():
+        return path in dict(open_handles()).values()
+
+    held = [netCDF4.Dataset(path)["rain"]]
+    with lock, ThreadPoolExecutor(1) as other:
+        held.clear()
+        other.submit(gc.collect).result()
+        assert is_open()
+    with in_library:
+        assert not is_open()
+    netCDF4.Dataset(path)["rain"]
+    gc.collect()
+    assert not is_open()
 
 
 @pytest.mark.parametrize("is_auto", [False, True])

@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from functools import cache, cached_property
+from functools import cached_property
 from itertools import islice, product
 from pathlib import Path
 from typing import Any
@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.errors import InputError
-from ebbtide.files.locking import in_library
+from ebbtide.files.locking import NETCDF, in_library, library
 
 HDF5 = b"\x89HDF"
 ZARR_HEADERS = "zarr.json", ".zarray", ".zattrs"
@@ -203,21 +203,21 @@ def flush_writers(path: Path) -> None:
     handles = [(number, name) for number, name in open_handles() if _may_name(name, path)]
     writers = [(number, name) for number, name in handles if _writes(number)]
     for number, name in writers:
-        _library().nc_inq_format_extended(number, None, ctypes.byref(mode := ctypes.c_int()))
+        library().nc_inq_format_extended(number, None, ctypes.byref(mode := ctypes.c_int()))
         if mode.value & NC_DISKLESS and name.exists() and name.samefile(path):
             raise InputError(f"{path} is being written in memory (`diskless`): close it first")
-    flushed = [number for number, _ in writers if _library().nc_sync(number) == 0]
+    flushed = [number for number, _ in writers if library().nc_sync(number) == 0]
     if not flushed and any(_descriptors(path)):
         raise InputError(f"{path} is open for writing, and may not be up to date: close it first")
 
 
 def open_handles() -> Iterator[tuple[int, Path]]:
     """The numbers and paths of NetCDF's open files, whichever Python objects stand for them."""
-    if "netCDF4._netCDF4" not in sys.modules:
+    if NETCDF not in sys.modules:
         return
-    ask, length = _library().nc_inq_path, ctypes.c_size_t()
+    ask, length = library().nc_inq_path, ctypes.c_size_t()
     numbers = (x for x in range(2**16, 2**31, 2**16) if ask(x, ctypes.byref(length), None) == 0)
-    for number in islice(numbers, getattr(_library(), "count_NCList", lambda: None)()):
+    for number in islice(numbers, getattr(library(), "count_NCList", lambda: None)()):
         ask(number, None, name := ctypes.create_string_buffer(length.value + 1))
         yield number, Path(os.fsdecode(name.value))
 
@@ -225,14 +225,9 @@ def open_handles() -> Iterator[tuple[int, Path]]:
 def _writes(number: int) -> bool:
     """Only a writer may set its fill mode. The mode of a new file does not show that it is one."""
     fill = ctypes.c_int()
-    if writes := _library().nc_set_fill(number, 0, ctypes.byref(fill)) == 0:
-        _library().nc_set_fill(number, fill, ctypes.byref(ctypes.c_int()))
+    if writes := library().nc_set_fill(number, 0, ctypes.byref(fill)) == 0:
+        library().nc_set_fill(number, fill, ctypes.byref(ctypes.c_int()))
     return writes
-
-
-@cache
-def _library() -> ctypes.CDLL:
-    return ctypes.PyDLL(sys.modules["netCDF4._netCDF4"].__file__)
 
 
 def _may_name(opened: Path, path: Path) -> bool:
