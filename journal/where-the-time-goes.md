@@ -14,6 +14,8 @@
 7. **Shares in reverse.** The mean machine idles for a quarter of the reverse pass, and the busiest for a tenth. Is that because speeds change, or because a box costs otherwise in reverse than in the first pass?
    Every block's time in every round will tell. Only 32 machines have both those boxes and the hosts' real changes.
 8. **Less work, and cheap losses.** What do quicker kernels and narrower margins gain there, what do copies of snapshots cost on real links, and what does a destroyed machine then add in each pass?
+9. **Robbed cores.** Does a host rob all of a machine's cores alike, or a few of them for a while? Do the others lose less if some halt? A block could then rest its robbed cores, and keep its cells.
+   About one machine in six is robbed at a time, so 24 that only spin for a minute should show it.
 
 ## 0.4.0 on 32 machines
 
