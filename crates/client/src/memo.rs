@@ -71,7 +71,7 @@ impl Memo {
     }
 
     pub(super) fn forecast(&self, program: &ClassedProgram, options: &Options) -> Option<Forecast> {
-        self.forecast.get_or_init(|| Forecast::new(program, options)).clone()
+        self.forecast.get_or_init(|| ebbtide_runtime::forecast(program, options)).clone()
     }
 
     pub(super) fn count_sent(&self, bytes: &[u8]) {

@@ -16,22 +16,22 @@ mod storage;
 mod succession;
 mod tenure;
 
-pub use ebbtide_worker::run_worker;
 pub use local::{LocalNode, down, up};
 
 use async_trait::async_trait;
 use ballast::{Ballast, Ballasted};
 use bootstrap::BootstrapFile;
 use bytes::Bytes;
+use ebbtide_contract::spare_memory;
 use ebbtide_controller::Log;
 use ebbtide_controller::ledger::Life;
 use ebbtide_gateway::routes;
 use ebbtide_node::{Declared, Host, Lane, Node, ScratchFile, Setup, Unnamed, WorkerLink};
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME, port_of};
 use ebbtide_protocol::local::{Folder, announce, close_inherited_files};
+use ebbtide_protocol::orders::{Engine, Settings};
 use ebbtide_protocol::timeouts::{FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE};
 use ebbtide_protocol::{At, Capacity, Error, Result, random};
-use ebbtide_worker::Settings;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
@@ -113,11 +113,11 @@ pub fn parse_zone(text: &str) -> Result<String, &'static str> {
 }
 
 /// Runs until it is told to stop, by SIGTERM or SIGINT, and has handed over its jobs.
-pub fn run_node(options: NodeOptions) -> Result<()> {
+pub fn run_node(options: NodeOptions, engine: Engine) -> Result<()> {
     if options.managed {
         close_inherited_files();
     }
-    let stopped = Process::new(&options).and_then(|process| {
+    let stopped = Process::new(&options, engine).and_then(|process| {
         // The nodes of a shared folder would rotate one another's files.
         let file = (options.cluster.is_some() || options.managed).then(|| process.folder.events());
         let _log = logs::start(file.as_deref(), !options.managed);
@@ -129,13 +129,8 @@ pub fn run_node(options: NodeOptions) -> Result<()> {
     stopped
 }
 
-/// What this machine has to offer, as one node.
-pub(crate) fn machine() -> Capacity {
-    Capacity {
-        cores: std::thread::available_parallelism().map_or(1, usize::from),
-        memory_bytes: ebbtide_runtime::spare_memory(),
-        vectors: ebbtide_kernels::Isa::best().into(),
-    }
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 fn threads(count: usize) -> Result<Runtime> {
@@ -146,6 +141,7 @@ fn threads(count: usize) -> Result<Runtime> {
 
 struct Process<'a> {
     options: &'a NodeOptions,
+    engine: Engine,
     folder: Folder,
     listener: TcpListener,
     address: String,
@@ -169,7 +165,7 @@ enum End {
 }
 
 impl<'a> Process<'a> {
-    fn new(options: &'a NodeOptions) -> Result<Self> {
+    fn new(options: &'a NodeOptions, engine: Engine) -> Result<Self> {
         rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
         processes::raise_file_limit();
         let stop = signals::stop_token()?;
@@ -199,6 +195,7 @@ impl<'a> Process<'a> {
         let (has_lived, has_failed, lacks_room) = Default::default();
         Ok(Self {
             options,
+            engine,
             folder,
             listener,
             address,
@@ -238,7 +235,7 @@ impl<'a> Process<'a> {
                     }
                 },
             };
-            let (runtime, raft) = (threads(machine().cores.clamp(2, 8))?, threads(1)?);
+            let (runtime, raft) = (threads(cores().clamp(2, 8))?, threads(1)?);
             let end = runtime.block_on(self.live(credentials, &mut lock, raft.handle()));
             let end = if self.stop.is_cancelled() { Ok(End::Stop) } else { end };
             self.has_failed.set(matches!(end, Ok(End::Failed(_))));
@@ -358,7 +355,7 @@ impl<'a> Process<'a> {
             Storage(&self.folder).enrol(credentials)?;
         }
         let disk = Arc::new(Ballasted(Storage(&self.folder).open_store()?, self.ballast.clone()));
-        let (options, machine) = (self.options, machine());
+        let Self { options, engine, .. } = *self;
         let settings = Settings {
             credentials: credentials.clone(),
             ip: self.listener.local_addr().at(&self.address)?.ip(),
@@ -366,7 +363,9 @@ impl<'a> Process<'a> {
             scratch: self.folder.part("scratch")?,
             kernels: self.folder.part("kernels")?,
         };
+        (engine.tidy_kernels)(&settings.kernels);
         let host = System {
+            engine,
             network: network::Pool::new(credentials)?,
             raft: raft.clone(),
             scratch: settings.scratch.clone(),
@@ -376,8 +375,8 @@ impl<'a> Process<'a> {
         let bootstrap = self.bootstrap(credentials).map_or(Ok(None), |file| file.read())?;
         let declared = options.life.map(Declared::Life);
         let declared = options.restored.then_some(Declared::Restored).or(declared);
-        let cores = options.threads.unwrap_or(machine.cores);
-        let memory_bytes = options.memory.map_or(machine.memory_bytes, |size| size.as_u64());
+        let cores = options.threads.unwrap_or_else(cores);
+        let memory_bytes = options.memory.map_or_else(spare_memory, |size| size.as_u64());
         Node::new(Setup {
             host: Arc::new(host),
             address: self.address.clone(),
@@ -385,7 +384,7 @@ impl<'a> Process<'a> {
             capacity: Capacity {
                 cores,
                 memory_bytes: if cores > 0 { memory_bytes } else { 0 },
-                ..machine
+                vectors: engine.vectors,
             },
             founders: credentials.addresses.clone(),
             disk,
@@ -436,6 +435,7 @@ impl<'a> Process<'a> {
 }
 
 struct System {
+    engine: Engine,
     network: network::Pool,
     raft: Handle,
     processes: processes::Launcher,
@@ -478,12 +478,16 @@ impl Host for System {
         std::fs::read(&self.raft_log)
     }
 
+    fn build(&self) -> u64 {
+        self.engine.build
+    }
+
     fn start_worker(&self) -> io::Result<WorkerLink> {
         self.processes.start()
     }
 
     fn has_compiler(&self) -> bool {
-        ebbtide_kernels::Compiler::find(self.scratch()).is_ok()
+        (self.engine.has_compiler)(self.scratch())
     }
 
     fn scratch_file(&self) -> Result<Box<dyn ScratchFile>> {

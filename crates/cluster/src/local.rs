@@ -1,6 +1,6 @@
 //! Nodes in the background of this machine.
 
-use super::{machine, ports};
+use super::{cores, ports};
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
 use ebbtide_protocol::local::{Folder, durable, start_node};
 use ebbtide_protocol::timeouts::{OWNER_PATIENCE, START_PATIENCE, STOP_PATIENCE};
@@ -62,8 +62,7 @@ pub fn up(
             file.display()
         )));
     }
-    let whole = machine();
-    let cores = threads.unwrap_or(whole.cores);
+    let (cores, memory_bytes) = (threads.unwrap_or_else(cores), ebbtide_contract::spare_memory());
     let mut starting = Vec::new();
     for (index, place) in places.iter_mut().enumerate() {
         let Some(listener) = place.listener.take() else { continue };
@@ -72,7 +71,7 @@ pub fn up(
         let mut command = Command::new(executable);
         command.arg("node").arg("--cluster").arg(&file);
         command.args(["--threads", &threads.to_string()]);
-        command.args(["--memory", &(whole.memory_bytes / nodes as u64).to_string()]);
+        command.args(["--memory", &(memory_bytes / nodes as u64).to_string()]);
         command.args(zone.map(|zone| format!("--zone={zone}")));
         starting.push(start_node(command, &place.folder, listener)?);
     }

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use ebbtide_node::WorkerLink;
+use ebbtide_protocol::orders::{Event, Order, Settings};
 use ebbtide_protocol::timeouts::{DEATH_AWAITED, PULSE_INTERVAL};
 use ebbtide_protocol::wire::{self, read_frame, write_frame};
 use ebbtide_protocol::{Error, limits};
 use ebbtide_store::blocking;
-use ebbtide_worker::{Event, Order, Settings};
 use rustix::process::{Pid, Resource, Signal, WaitId, WaitIdOptions};
 use std::io;
 use std::os::fd::OwnedFd;
@@ -69,7 +69,6 @@ impl Drop for Worker {
 
 impl Launcher {
     pub fn new(settings: &Settings) -> Self {
-        ebbtide_kernels::tidy_cache(&settings.kernels);
         let (requests, queue) = std::sync::mpsc::channel::<SpawnRequest>();
         let runtime = tokio::runtime::Handle::current();
         // A worker is killed when the thread that started it ends, so one lasting thread does that.

@@ -25,6 +25,7 @@ mod volume;
 
 pub use compression::packed;
 pub use direct::Direct;
+pub use ebbtide_contract::MOST_STEPS;
 pub use ebbtide_ir::MOST_TOTALS;
 pub use endpoint::{
     Crowding, Endpoint, Expected, Found, Gather, MOST_A_STEP, Open, Outgoing, Overflow, Received,
@@ -34,7 +35,7 @@ pub use error::*;
 pub use exchange::{Config, Exchange, Host, Receiver, Transport, Worker};
 pub use index::{Extent, Index};
 pub use kept::{Keeper, Keeping, Repeats};
-pub use message::{MOST_ELEMENTS, MOST_STEPS, Pass, Ticket};
+pub use message::{MOST_ELEMENTS, Pass, Ticket};
 pub use record::{Disk, EVENT_BYTES, FileDisk, RecordLimits, SavedRecord};
 pub use volume::{Allotment, Volume};
 

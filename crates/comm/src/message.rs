@@ -5,11 +5,8 @@ use crate::compression::Original;
 use ebbtide_ir::{Array, Context, DType, NOBODY, Rank, Site, TICKET_LEN};
 use serde::{Deserialize, Serialize};
 
-/// The most steps in a run, over all its time loops.
-pub const MOST_STEPS: u64 = 1 << 26;
 /// The most elements in one message: 1 GiB.
 pub const MOST_ELEMENTS: usize = 1 << 27;
-
 /// The ways in which a step can be run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pass {

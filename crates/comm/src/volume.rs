@@ -1,5 +1,6 @@
 //! Local disk that is used only to save time. Whoever reads from it checks what comes back.
 
+use ebbtide_contract::{SCARCE_BYTES, SPARED_BYTES, disk_room};
 use rustix::fs::{Advice, StatVfs};
 use std::fs::File;
 use std::io;
@@ -8,10 +9,6 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-/// With less than this free, the store may be refusing work, and a volume gives up all it holds.
-const SCARCE_BYTES: u64 = 256 << 20;
-/// No plan counts on the last of a disk, and no payloads grow into it.
-const SPARED_BYTES: u64 = 2 * SCARCE_BYTES;
 /// Snapshots stop only here, so that no job's payloads can take the room that a plan counted on.
 const LAST_BYTES: u64 = SCARCE_BYTES + (64 << 20);
 
@@ -40,7 +37,7 @@ impl Allotment {
     /// has taken it. What the volume holds already counts as free.
     pub fn new(volume: Arc<dyn Volume>, most_bytes: Option<u64>, held_bytes: u64) -> Self {
         let free = volume.free_bytes().saturating_add(held_bytes);
-        let room = Self::room(free, most_bytes.is_some());
+        let room = disk_room(free, most_bytes.is_some());
         Self {
             volume,
             most_bytes: room.min(most_bytes.unwrap_or(u64::MAX)),
@@ -57,11 +54,6 @@ impl Allotment {
         let left = usual.volume.free_bytes().min(SPARED_BYTES).saturating_sub(LAST_BYTES);
         let most_bytes = usual.most_bytes.max(left.min(most_bytes.unwrap_or(u64::MAX)));
         Self { most_bytes, spared_bytes: LAST_BYTES, ..usual }
-    }
-
-    /// How much of a disk's free space may be taken, with or without a limit from the user.
-    pub fn room(free_bytes: u64, is_limited: bool) -> u64 {
-        free_bytes.saturating_sub(SPARED_BYTES.max(if is_limited { 0 } else { free_bytes / 2 }))
     }
 
     pub fn most_bytes(&self) -> u64 {

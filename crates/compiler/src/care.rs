@@ -1,7 +1,7 @@
 //! Chooses between the careful adjoint and the plain one, which may have to start again.
 
 use crate::Error;
-use ebbtide_adjoint::{Care, Hoisted, Sums};
+use ebbtide_adjoint::{Care, Sums};
 use ebbtide_ir::{Block, Notes, Sweeps, Tables};
 
 /// The note of a program whose adjoint is settled, and its values.
@@ -16,7 +16,7 @@ type Written = (Vec<Sweeps>, Sums);
 
 /// Whether a job that failed with this message has to start again, with [`Care::Full`].
 pub fn needs_care(message: &str) -> bool {
-    message.contains(Hoisted::NEEDS_CARE)
+    message.contains(ebbtide_ir::NEEDS_CARE)
 }
 
 /// Settles which adjoint the program with these notes gets.

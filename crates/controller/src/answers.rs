@@ -12,6 +12,7 @@ use super::voters::GroupState;
 use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
+use ebbtide_contract::Progress;
 use ebbtide_protocol::timeouts::{
     ARCHIVE_INTERVAL, DOUBTFUL, HINT_KEPT, LEADER_PATIENCE, ROSTER_CALM, TICK, TURN_PATIENCE,
 };
@@ -19,7 +20,6 @@ use ebbtide_protocol::tokens::{Bearer, Revoked};
 use ebbtide_protocol::{
     Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Status, Upload, Users, wire,
 };
-use ebbtide_runtime::Progress;
 use ebbtide_store::{Backlog, Blob, Group, Hash};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};

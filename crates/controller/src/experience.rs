@@ -2,9 +2,9 @@
 
 use super::EpochStatus;
 use super::ledger::{Epoch, Stamp};
+use ebbtide_contract::Corrections;
 use ebbtide_protocol::timeouts::{EXPERIENCE_KEPT, SPEEDS_WATCHED, Ticks};
 use ebbtide_protocol::{Spec, wire};
-use ebbtide_runtime::Corrections;
 use ebbtide_store::Hash;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -5,9 +5,9 @@
 use super::ledger::{Boot, Cause, Command, Epoch, Job, Ledger, Seat, Stamp};
 use super::placement::{Offer, take};
 use super::rests::Rest;
+use ebbtide_contract::Size;
 use ebbtide_protocol::timeouts::Ticks;
 use ebbtide_protocol::{Capacity, Error, JobId};
-use ebbtide_runtime::Size;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 

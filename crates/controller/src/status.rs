@@ -2,9 +2,9 @@
 
 use super::Controller;
 use super::ledger::{Claim, Epoch, Job, Ledger, Owners, Receipt, Stamp, State};
+use ebbtide_contract::Progress;
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::{Access, Error, JobId, Result, Searching, Stage, Status, Times};
-use ebbtide_runtime::Progress;
 
 impl Controller {
     pub(super) fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {

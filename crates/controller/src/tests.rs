@@ -13,8 +13,8 @@ mod searches;
 use super::ledger::*;
 use super::placement::{Offer, Placing, place};
 use ebbtide_comm::testing::Dice;
+use ebbtide_contract::{Boundary, Forecast, Options};
 use ebbtide_protocol::*;
-use ebbtide_runtime::{Boundary, Forecast, Options};
 use ebbtide_store::{Blob, Fate, Group, Hash};
 use std::time::Duration;
 
@@ -408,7 +408,7 @@ fn a_job_leaves_out_the_machines_that_would_not_shorten_it() {
     let members: Vec<_> = (0..64).map(|n| member(n, 8, 32 << 30)).collect();
     let used = |work_s: f64, ample_bytes, micros: Option<u64>, machines| {
         let (crossings, sent_bytes) = (20_000.0, vec![4e9; 9]);
-        let work_s = work_s / ebbtide_runtime::Corrections::default().work;
+        let work_s = work_s / ebbtide_contract::Corrections::default().work;
         let forecast = Forecast { work_s, longest_s: 0.0, crossings, sent_bytes, ample_bytes };
         let layout = Layout { machines, ..Layout::default() };
         let mut ledger = Ledger::default();
@@ -432,7 +432,7 @@ fn a_job_leaves_out_the_machines_that_would_not_shorten_it() {
 /// A log is applied again after an upgrade, and its later commands name the jobs of its earlier ones.
 #[test]
 fn ids_are_as_the_first_release_made_them() {
-    use ebbtide_runtime::Goal;
+    use ebbtide_contract::Goal;
     let released = |value: &[u8]| JobId::from(Hash::of(&[&[21], value].concat()));
     let upload = |byte| Upload { hash: Hash([byte; 32]), len: 8 };
     let mut spec = Spec { program: upload(1), ..spec(2) };

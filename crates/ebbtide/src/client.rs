@@ -362,5 +362,5 @@ fn plan_on(
     let job = CompiledJob::new(&problem.program, &planning.goal, planning.compiled)?;
     let room = Room::new(&planning, &layout, ranks, &seats);
     let free_bytes = ebbtide_runtime::free_disk(&std::env::temp_dir());
-    Ok(room.with_disks_like(free_bytes).fit(&job.summary)?.plan)
+    Ok(ebbtide_worker::fit(&room.with_disks_like(free_bytes), &job.summary)?.plan)
 }

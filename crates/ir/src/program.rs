@@ -114,6 +114,10 @@ pub struct RankProgram {
 
 /// Text by name, such as a model's own name under `model`.
 pub type Notes = BTreeMap<Arc<str>, Arc<str>>;
+/// The note that says why a program is not its model's own.
+pub const REWRITTEN_FOR: &str = "rewritten for";
+/// The message of the check with which a plain adjoint gives up. The job must then start again.
+pub const NEEDS_CARE: &str = "a huge or infinite value needs the careful adjoint";
 
 /// A traced model, rank by rank. It is stored and compiled as a [`ClassedProgram`](crate::ClassedProgram).
 #[derive(Clone, Debug, Default, PartialEq)]

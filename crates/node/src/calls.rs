@@ -59,7 +59,7 @@ pub enum Request {
     HasCompiler,
     Build(Bytes, Vectors),
     /// Gives the compiled job, or `None` if anything goes wrong.
-    Compile(ebbtide_worker::Compilation),
+    Compile(ebbtide_protocol::orders::Compilation),
     Shelf(store::Request),
     /// The lead numbers the tasks that must not be done twice.
     WorkerGroup {

@@ -7,12 +7,12 @@ pub use reading::Stored;
 use super::Node;
 use super::epoch_error::EpochError;
 use super::worker_group::{BLOBS_AT_ONCE, WorkerGroup};
+use ebbtide_contract::{Area, Boundary, Part, Rank, writers_for};
 use ebbtide_controller::ledger::DURABLE_COPIES;
+use ebbtide_protocol::orders::{Event, Order, Portion};
 use ebbtide_protocol::timeouts::CAPTURE_HOLD;
 use ebbtide_protocol::{Error, Reached, Result, scaling};
-use ebbtide_runtime::{Area, Boundary, Part, Rank, writers_for};
 use ebbtide_store::{Blob, Copies, Group};
-use ebbtide_worker::{Event, Order, Portion};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -191,7 +191,7 @@ impl Manifest {
     }
 }
 
-/// As in a block's [`Assignment`](ebbtide_worker::Assignment).
+/// As in a block's [`Assignment`](ebbtide_protocol::orders::Assignment).
 pub fn writers(manifests: &Manifests, portion: &Portion) -> BTreeMap<Boundary, Vec<Rank>> {
     let each = manifests.iter().filter(|_| portion.area.is_some());
     each.filter_map(|(&at, read)| Some((at, read.as_ref().ok()?.writers(portion)))).collect()

@@ -7,10 +7,10 @@ use super::Node;
 use super::epoch_error::EpochError;
 use bytes::Bytes;
 use ebbtide_controller::ledger::DURABLE_COPIES;
+use ebbtide_protocol::orders::{Compilation, Compiled, check_room_to_compile};
 use ebbtide_protocol::timeouts::COMPILED_SILENCE;
 use ebbtide_protocol::{Spec, Vectors, wire};
 use ebbtide_store::{Blob, Copies, Hash, RESERVE_BYTES, blocking};
-use ebbtide_worker::{Compilation, Compiled, check_room_to_compile};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinHandle;
@@ -60,10 +60,10 @@ impl Entries<'_> {
         Ok(kernels)
     }
 
-    /// Of the job, or of its kernels for some processors. Encoding adds the engine's build.
+    /// Of the job, or of its kernels for some processors.
     fn name(&self, vectors: Option<Vectors>) -> Hash {
         let Spec { program, ranks, options, .. } = self.spec;
-        let compilation = (program, ranks, &options.goal, options.compiled);
+        let compilation = (self.node.host.build(), program, ranks, &options.goal, options.compiled);
         Hash::of(&wire::encode(&(compilation, self.is_careful, vectors)))
     }
 

@@ -1,10 +1,10 @@
 //! What ends an epoch early.
 
 use super::Node;
+use ebbtide_contract::Boundary;
 use ebbtide_controller::ledger::{Cause, Setback, Stamp};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::timeouts::LINK_STALL;
-use ebbtide_runtime::Boundary;
 use ebbtide_store::{self as store, Store};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;

@@ -4,9 +4,9 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_controller::Log;
+use ebbtide_protocol::orders::{Event, Order};
 use ebbtide_protocol::{At, Capacity, Result};
 use ebbtide_store::Disk;
-use ebbtide_worker::{Event, Order};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -49,6 +49,8 @@ pub trait Host: Send + Sync {
     }
     /// The bytes of the Raft log's file.
     fn read_log(&self) -> io::Result<Vec<u8>>;
+    /// That of the engine in the node's own executable.
+    fn build(&self) -> u64;
     fn start_worker(&self) -> io::Result<WorkerLink>;
     fn has_compiler(&self) -> bool {
         true
@@ -59,7 +61,7 @@ pub trait Host: Send + Sync {
         ebbtide_store::blocking(|| {
             let file = self.scratch_file()?;
             file.write_at(0, &[0]).at("the scratch space")?;
-            Ok(ebbtide_runtime::free_disk(&file.path()))
+            Ok(ebbtide_contract::free_disk(&file.path()))
         })
     }
     /// An empty file that a worker writes too.

@@ -4,10 +4,10 @@ use super::Node;
 use bytes::Bytes;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Command;
+use ebbtide_protocol::orders::Ran;
 use ebbtide_protocol::timeouts::STATUS_HOLD;
 use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::{JobId, Result, Spec, Stage, Status, Upload};
-use ebbtide_worker::Ran;
 use std::time::Duration;
 
 impl Node {

@@ -54,7 +54,7 @@ impl Node {
     }
 
     async fn offer(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
-        let numerics = ebbtide_runtime::numerics_version();
+        let numerics = self.host.build() as u32;
         let kind = spec
             .kind
             .filter(|&kind| kind != Kind::Calibration)

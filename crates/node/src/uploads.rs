@@ -2,12 +2,12 @@
 
 use super::Node;
 use bytes::Bytes;
+use ebbtide_contract::Size;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::{Applied, Command, DURABLE_COPIES, Reservation};
 use ebbtide_protocol::parts::PART_BYTES;
 use ebbtide_protocol::timeouts::UPLOADS_AWAITED;
 use ebbtide_protocol::{Error, Result, Spec, Upload, limits};
-use ebbtide_runtime::Size;
 use ebbtide_store::{Blob, Copies, Hash, Store, blocking};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use std::ops::Range;

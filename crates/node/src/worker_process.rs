@@ -3,8 +3,8 @@
 use super::epoch_error::EpochError;
 use crate::{Host, WorkerLink};
 use ebbtide_controller::ledger::Cause;
+use ebbtide_protocol::orders::{Event, Order};
 use ebbtide_protocol::timeouts::WORKER_SILENCE;
-use ebbtide_worker::{Event, Order};
 use std::time::Duration;
 use tokio::time::timeout;
 

@@ -1,13 +1,13 @@
 //! Damaged messages, of every kind that a node decodes.
 
 use ebbtide_comm::testing::Dice;
+use ebbtide_contract::{Boundary, Options};
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::*;
 use ebbtide_node::Request;
+use ebbtide_protocol::orders::Event;
 use ebbtide_protocol::*;
-use ebbtide_runtime::{Boundary, Options};
 use ebbtide_store::{Blob, Group, Hash};
-use ebbtide_worker::Event;
 
 fn spec(ranks: u32) -> Spec {
     let (program, inputs, options) =

@@ -14,6 +14,7 @@ mod writer;
 
 pub use beginnings::beginnings;
 pub use ebbtide_adjoint::check_input;
+pub use ebbtide_ir::REWRITTEN_FOR;
 pub use offset::with_term;
 pub use residuals::{with_residuals_recorded, with_residuals_shown};
 pub use tangent::{Purpose, direction_of, tangent};
@@ -23,8 +24,6 @@ use std::sync::Arc;
 
 /// The name of the misfit among the outputs.
 pub const MISFIT: &str = "misfit";
-/// The note that says why a program is not its model's own.
-pub const REWRITTEN_FOR: &str = "rewritten for";
 /// The note of a program from which the misfit's terms have been taken out.
 pub const WITHOUT_MISFIT: &str = "without misfit";
 

@@ -1,8 +1,8 @@
 //! Failures, told apart by what a caller should do about them.
 
 use crate::limits;
+use ebbtide_contract::ModelFailure;
 use ebbtide_persist::{Verdict, is_full};
-use ebbtide_runtime::ModelFailure;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -12,7 +12,7 @@ use std::io;
 pub enum Error {
     /// The job itself is wrong, was refused, failed or was cancelled.
     #[error(transparent)]
-    Job(ebbtide_runtime::Error),
+    Job(ebbtide_contract::Error),
     /// The job is past a limit, or the cluster has not the machines for it.
     #[error("{0}")]
     Refused(String),
@@ -36,7 +36,7 @@ const DEFERRED: &str = "try again: ";
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 impl Error {
-    pub const CANCELLED: Self = Self::Job(ebbtide_runtime::Error::Cancelled);
+    pub const CANCELLED: Self = Self::Job(ebbtide_contract::Error::Cancelled);
 
     pub fn unavailable(reason: impl Display) -> Self {
         Self::Unavailable(reason.to_string())
@@ -98,7 +98,7 @@ impl Error {
 
     /// Cuts its words to a length that the ledger can keep. A model chooses them.
     pub fn abridge(&mut self) {
-        use ebbtide_runtime::Error as Job;
+        use ebbtide_contract::Error as Job;
         let words = match self {
             Self::Refused(words)
             | Self::Rejected(words)
@@ -143,17 +143,17 @@ pub fn abridge(text: &mut String, bytes: usize) {
     }
 }
 
-impl From<ebbtide_runtime::Error> for Error {
-    fn from(error: ebbtide_runtime::Error) -> Self {
+impl From<ebbtide_contract::Error> for Error {
+    fn from(error: ebbtide_contract::Error) -> Self {
         match error {
-            ebbtide_runtime::Error::Machine(reason) => Self::Unavailable(reason),
-            ebbtide_runtime::Error::Link { .. } | ebbtide_runtime::Error::Checkpoint { .. } => {
+            ebbtide_contract::Error::Machine(reason) => Self::Unavailable(reason),
+            ebbtide_contract::Error::Link { .. } | ebbtide_contract::Error::Checkpoint { .. } => {
                 Self::unavailable(error)
             }
-            ebbtide_runtime::Error::TooLarge(why) | ebbtide_runtime::Error::Backlog(why) => {
+            ebbtide_contract::Error::TooLarge(why) | ebbtide_contract::Error::Backlog(why) => {
                 Self::Refused(why)
             }
-            ebbtide_runtime::Error::Full(why) => Self::Full(why),
+            ebbtide_contract::Error::Full(why) => Self::Full(why),
             own => Self::Job(own),
         }
     }

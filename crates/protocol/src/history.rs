@@ -1,7 +1,7 @@
 //! A job's attempts, and where their time went. Every job has this, since it takes no measurement
 //! that a job does not make anyway.
 
-use ebbtide_runtime::{Boundary, Progress, Statistics};
+use ebbtide_contract::{Boundary, Progress, Statistics};
 use serde::{Deserialize, Serialize};
 
 /// One epoch, as users see it. Times are in seconds since 1970.

@@ -2,9 +2,8 @@
 
 use crate::stored::name_of;
 use crate::{Asker, Error, Kind, Precision, Result, Search, Searching, Slabs, limits};
+use ebbtide_contract::{Forecast, Goal, Options, Progress};
 use ebbtide_ir::{ABSENT, Reshaped, check_unchanged, shaping_hash};
-use ebbtide_kernels::Isa;
-use ebbtide_runtime::{Forecast, Goal, Options, Progress};
 use ebbtide_store::Hash;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -91,26 +90,6 @@ impl FromStr for Vectors {
     fn from_str(text: &str) -> Result<Self> {
         let unknown = |_| Error::rejected("the widths are sse2, avx2 and avx512");
         clap::ValueEnum::from_str(text, true).map_err(unknown)
-    }
-}
-
-impl From<Isa> for Vectors {
-    fn from(isa: Isa) -> Self {
-        match isa {
-            Isa::Sse2 => Self::Sse2,
-            Isa::Avx2 => Self::Avx2,
-            Isa::Avx512 => Self::Avx512,
-        }
-    }
-}
-
-impl From<Vectors> for Isa {
-    fn from(vectors: Vectors) -> Self {
-        match vectors {
-            Vectors::Sse2 => Self::Sse2,
-            Vectors::Avx2 => Self::Avx2,
-            Vectors::Avx512 => Self::Avx512,
-        }
     }
 }
 
@@ -491,7 +470,7 @@ impl Status {
             names: spec.names.clone(),
             place: None,
             express: false,
-            times: Times { submitted: ebbtide_runtime::wall_clock(), started: None, ended: None },
+            times: Times { submitted: ebbtide_contract::wall_clock(), started: None, ended: None },
             ranks: spec.ranks,
             cores: 0,
             kind: Some(spec.kind()),

@@ -26,7 +26,7 @@ impl Kind {
 
     /// Of a job that runs the program with these notes.
     pub fn of_program(notes: &Notes, reverses: bool) -> Self {
-        let purpose = notes.get(ebbtide_products::REWRITTEN_FOR);
+        let purpose = notes.get(ebbtide_ir::REWRITTEN_FOR);
         purpose.map_or(Self::plain(reverses), |it| Self::of_rewrite(it).unwrap_or(Self::Auxiliary))
     }
 

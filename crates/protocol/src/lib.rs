@@ -13,6 +13,7 @@ pub mod limits;
 pub mod local;
 mod machine;
 mod memory;
+pub mod orders;
 mod part;
 pub mod parts;
 mod result;

@@ -5,7 +5,7 @@
 //! into *slabs* of records, and each record into *bands*. A slab has the first band of all its records,
 //! then the second band of them all, and so on.
 
-use ebbtide_runtime::Stretch;
+use ebbtide_contract::Stretch;
 use ebbtide_store::{CHUNK_BYTES, Sections};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -8,51 +8,21 @@ use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Starts every encoded value. Raise it in a release that changes a type that is sent.
-const FORMAT: u8 = 34;
-
-/// The engine's build follows it, so that no job runs on a mixture of engines.
-fn header() -> [u8; 5] {
-    let [a, b, c, d, ..] = ebbtide_runtime::build().to_le_bytes();
-    [FORMAT, a, b, c, d]
-}
+const FORMAT: u8 = 35;
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_extend(value, header().to_vec()).expect("every type here can be encoded").into()
-}
-
-/// The same, for a value that is too large to be held twice.
-pub fn encode_to(mut to: impl io::Write, value: &impl Serialize) -> io::Result<()> {
-    to.write_all(&encode(&()))?;
-    postcard::to_io(value, to).map_err(io::Error::other)?.flush()
+    postcard::to_extend(value, vec![FORMAT]).expect("every type here can be encoded").into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let unreadable = |why: String| Error::Rejected(format!("unreadable data: {why}"));
-    match bytes.strip_prefix(&header()) {
+    match bytes.strip_prefix(&[FORMAT]) {
         Some(body) => postcard::from_bytes(body).map_err(|e| unreadable(e.to_string())),
         // Its sender may be about to be upgraded, so this fails no job.
         None => {
             Err(Error::unavailable("another version of Ebbtide spoke: all nodes need the same"))
         }
     }
-}
-
-/// Encodes a value that many machines will be sent.
-pub fn deflate(value: &impl Serialize) -> Bytes {
-    let (plain, mut packed) = (encode(value), Vec::new());
-    let mut reader = flate2::bufread::DeflateEncoder::new(&plain[..], flate2::Compression::new(4));
-    io::copy(&mut reader, &mut packed).expect("memory can be written");
-    packed.into()
-}
-
-/// Bytes that it is given to own are let go before the value is decoded.
-pub fn inflate<T: DeserializeOwned>(packed: impl AsRef<[u8]>) -> Result<T> {
-    // A reader would have all the spare room of the buffer cleared, which can double its memory.
-    let mut writer = flate2::write::DeflateDecoder::new(Vec::new());
-    let plain = io::Write::write_all(&mut writer, packed.as_ref()).and_then(|()| writer.finish());
-    let plain = plain.map_err(|why| Error::Rejected(format!("unreadable data: {why}")))?;
-    drop(packed);
-    decode(&plain)
 }
 
 /// The length of the frame that `header` starts.

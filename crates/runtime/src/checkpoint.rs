@@ -6,18 +6,15 @@
 //! [`take`](Checkpoints::take)s them to be written. A checkpoint that has every rank can be resumed
 //! from, on any placement and under any budget.
 
-mod boundary;
-
-pub use boundary::Boundary;
+pub use ebbtide_contract::{Boundary, Part, writers_for};
 
 use crate::CheckpointTimes;
 use crate::rank::Saved;
 use crate::scheduler::Scheduler;
-use ebbtide_blocks::Area;
 use ebbtide_comm::Disk;
+use ebbtide_contract::Area;
 use ebbtide_ir::Rank;
 use parking_lot::{Condvar, Mutex};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -34,15 +31,6 @@ const REST: u32 = 10;
 /// The tenths of a second that an agreement on a boundary may take before it holds a block up.
 const AGREEING_TICKS: usize = 3;
 const LEAST_INTERVAL: Duration = Duration::from_secs(2);
-
-/// A rank's checkpoint is stored in two parts, so that the first need not be written every time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Part {
-    /// The values that do not change with time. It serves every boundary of one
-    /// [`stage`](crate::Plan::stage).
-    Fixed,
-    Moving,
-}
 
 /// One rank's share of a checkpoint. It counts against the rank's budget until it is dropped.
 pub struct Checkpoint {
@@ -61,7 +49,7 @@ impl Checkpoint {
 
     /// The cells that a block writes.
     pub fn area(&self) -> Area {
-        self.saved.as_ref().expect("it is not dropped").area()
+        plain_area(self.saved.as_ref().expect("it is not dropped").area())
     }
 
     /// Streams a part out in many small writes, so `out` should buffer.
@@ -94,6 +82,11 @@ impl Drop for Checkpoint {
     }
 }
 
+/// A block's cells, as a cluster knows them.
+pub(crate) fn plain_area(ebbtide_blocks::Area { rows, columns }: ebbtide_blocks::Area) -> Area {
+    Area { rows, columns }
+}
+
 /// Where a new epoch's ranks find what an earlier one wrote. It is read from their own threads.
 pub trait CheckpointSource: Send + Sync {
     /// A part comes in pieces of one size, numbered from 0. The last may be shorter, and the rest are empty.
@@ -111,15 +104,6 @@ pub struct Resume {
     /// For each checkpoint of a job on blocks, the [`writers_for`] this worker's.
     pub writers: BTreeMap<Boundary, Vec<Rank>>,
     pub source: Arc<dyn CheckpointSource>,
-}
-
-/// Which of the blocks that wrote a checkpoint, with these `areas`, a block must read. Only the
-/// first of each division has the results so far.
-pub fn writers_for(areas: &[Area], block: Rank, own: &Area) -> Vec<Rank> {
-    let meets = |area: &Area| !area.meet(own).is_empty();
-    let needs_first = block == Rank(0) || !areas.iter().any(meets);
-    let is_needed = |&(n, area): &(u32, &Area)| meets(area) || n == 0 && needs_first;
-    (0..).zip(areas).filter(is_needed).map(|(n, _)| Rank(n)).collect()
 }
 
 /// One worker's side of taking checkpoints.

@@ -1,45 +1,17 @@
 //! Fitting a planned job to its machines: the ranks of each, and the parts of the inputs that
 //! those read.
 
-use crate::{Error, Graph, Size, Stretch, stretches_read};
+use crate::{Error, Graph, MachineShare, Size, Stretch, stretches_read};
 use ebbtide_ir::{ClassedProgram, Op, RankProgram};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// A rank with a core to itself has nothing to do while its messages travel. This is how much longer
-/// that makes it,
-const ALONE: f64 = 1.2;
-/// and this is the least for a machine on which any two ranks must take turns.
-const IN_TURNS: f64 = 1.7;
 /// A machine with less than this part of the median speed delays every message to it, however few
 /// its ranks. Such machines are done without, up to `DISPENSABLE` of all the power.
 const LAGGING: f64 = 0.65;
 const DISPENSABLE: f64 = 0.1;
-
-/// What a job's ranks may use of one machine.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct MachineShare {
-    pub cores: usize,
-    pub bytes: u64,
-    /// Of one core, in any unit that all the machines share.
-    pub speed: f64,
-}
-
-impl MachineShare {
-    pub fn power(&self) -> f64 {
-        self.cores as f64 * self.speed
-    }
-
-    /// How long it takes over so much `work`, of which the busiest rank has `longest`.
-    pub fn time(&self, work: f64, longest: f64) -> f64 {
-        let of_core = work / self.cores as f64;
-        (if of_core <= longest { ALONE * longest } else { of_core.max(IN_TURNS * longest) })
-            / self.speed
-    }
-}
 
 impl Graph {
     /// Each machine's ranks, in order, so that all end at about the same time. A machine gets none

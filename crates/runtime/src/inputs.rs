@@ -1,7 +1,8 @@
-//! The global arrays that a job reads and writes.
+//! Reading the global arrays that a job is given.
+
+pub use ebbtide_contract::{Source, Stretch, Tensor};
 
 use ebbtide_ir::{Op, Pick, RankProgram, selection_runs};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -51,14 +52,6 @@ impl Input {
     }
 }
 
-/// Row-major elements of an input, or the same elements of each of its records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stretch {
-    pub is_of_records: bool,
-    pub start: usize,
-    pub end: usize,
-}
-
 /// All of an input that a rank may ever ask its [`Source`] for.
 pub fn stretches_read(rank: &RankProgram, name: &str, shape: &[usize]) -> BTreeSet<Stretch> {
     let mut all = BTreeSet::new();
@@ -91,19 +84,6 @@ pub fn stretches_of(shape: &[usize], is_of_records: bool, picks: &[Pick]) -> Vec
     is_read.chunk_by(|a, b| a == b).filter_map(stretch).collect()
 }
 
-/// Where an input's elements come from. Ranks ask for short runs, from many threads, and for a
-/// streamed input one record at a time, so a source on a disk should cache a few chunks.
-pub trait Source: Send + Sync {
-    /// Fills `into` with the row-major elements from `start` on.
-    fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()>;
-
-    /// Lets a wrapper be recognised by the code that made it.
-    #[doc(hidden)]
-    fn as_any(&self) -> Option<&dyn std::any::Any> {
-        None
-    }
-}
-
 /// A job's inputs, with those whose gradients are adjoint fields.
 pub(crate) fn with_zeros(given: &Inputs, types: &BTreeMap<Arc<str>, ebbtide_ir::Type>) -> Inputs {
     struct Zeros;
@@ -120,38 +100,6 @@ pub(crate) fn with_zeros(given: &Inputs, types: &BTreeMap<Arc<str>, ebbtide_ir::
         .into_iter()
         .chain(fields.map(|(name, ty)| (name.clone(), zeros(&ty.shape))))
         .collect()
-}
-
-impl Source for Vec<f64> {
-    fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()> {
-        let run = self.get(start..start + into.len()).ok_or(io::ErrorKind::UnexpectedEof)?;
-        into.copy_from_slice(run);
-        Ok(())
-    }
-}
-
-/// A whole row-major array in memory.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tensor {
-    pub shape: Vec<usize>,
-    #[serde(with = "as_bytes")]
-    pub elements: Vec<f64>,
-}
-
-/// One copy, where an encoder would otherwise take millions of elements one by one.
-mod as_bytes {
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-
-    pub fn serialize<S: Serializer>(elements: &[f64], to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(bytemuck::cast_slice(elements))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
-        match <&[u8]>::deserialize(from)?.as_chunks() {
-            (elements, []) => Ok(elements.iter().copied().map(f64::from_le_bytes).collect()),
-            _ => Err(D::Error::custom("an array ends in part of an element")),
-        }
-    }
 }
 
 impl From<Tensor> for Input {

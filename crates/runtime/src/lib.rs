@@ -9,13 +9,10 @@ mod code;
 mod comparison;
 mod coroutine;
 mod deployment;
-mod error;
-mod excess;
 mod inputs;
 mod local;
 mod merging;
 mod origin;
-mod outcome;
 mod planning;
 mod profile;
 mod rank;
@@ -26,20 +23,19 @@ mod worker;
 pub use checkpoint::*;
 pub use comparison::Compared;
 pub use deployment::*;
-pub use ebbtide_blocks::Area;
 pub use ebbtide_blocks::THREAD_NAME as LANE_THREADS;
 pub use ebbtide_compiler::{Care, insist_on};
+pub use ebbtide_contract::{
+    Area, Error, Excess, Idleness, MachineShare, ModelFailure, Outcome, Progress, Statistics,
+};
 pub use ebbtide_ir::Rank;
 pub use ebbtide_schedule::{Refusal, Size};
-pub use error::*;
-pub use excess::Excess;
 pub use inputs::*;
 pub use local::*;
 pub use merging::{Merger, Outline, merge};
-pub use outcome::*;
 pub use planning::*;
 pub use profile::*;
-pub use shares::{Ask, Parcel, ShareIndex, ShareRows};
+pub use shares::{Ask, Parcel, Share, ShareIndex, ShareRows};
 pub use worker::*;
 
 /// Names the arithmetic in jobs' ids and logbooks' keys. It follows the sources, so that no fix can

@@ -1,16 +1,28 @@
 //! A worker's part of a result. Its rows stay on the worker's disk until the merger asks for them.
 
 use crate::code::Target;
-use crate::rank::{Entry, Rows};
-use crate::{Error, Share};
+use crate::origin::{Origin, Symptom};
+use crate::rank::{Contribution, Entry, Rows};
+use crate::{Error, Excess, ModelFailure, Statistics};
 use ebbtide_ir::{Array, Pick, Rank, selection_runs};
 use rayon::prelude::*;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
+
+/// What one worker's ranks produced, or that the model failed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Share {
+    pub(crate) contributions: Vec<Contribution>,
+    pub(crate) failure: Option<ModelFailure>,
+    pub(crate) symptoms: Vec<Symptom>,
+    pub(crate) origins: Vec<Origin>,
+    pub(crate) excesses: BTreeSet<Excess>,
+    pub statistics: Statistics,
+}
 
 /// What some ranks wrote to some rows of an array. What belongs to no row counts as row 0.
 #[derive(Clone, Debug, Serialize, Deserialize)]

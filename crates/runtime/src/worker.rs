@@ -10,10 +10,10 @@ use ebbtide_comm::{
     self as comm, Allotment, Disk, Exchange, Keeper, Keeping, Receiver, RecordLimits, Transport,
     Volume,
 };
+use ebbtide_contract::Progress;
 use ebbtide_ir::{Meter, Rank};
 use ebbtide_kernels::Library;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
@@ -23,18 +23,6 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
-
-/// How far a worker's slowest rank has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Progress {
-    pub forward_steps: u64,
-    pub recomputed_steps: u64,
-    pub reversed_steps: u64,
-    /// The estimated part of the whole job that is done, from 0 to 1.
-    pub fraction: f64,
-    /// The time that all the worker's ranks have been running for, together.
-    pub busy_s: f64,
-}
 
 /// A worker's place in its job, and what it runs on.
 pub struct Setup {
@@ -399,7 +387,11 @@ impl Worker {
             (progress.forward_steps, progress.recomputed_steps);
         let plan = &self.around.plan;
         if self.around.resume.get().is_none() {
-            share.excesses.extend(Excess::of_repeats(plan, statistics));
+            share.excesses.extend(Excess::of_repeats(
+                plan.max_recompute,
+                plan.recomputed_steps,
+                statistics,
+            ));
         }
         if let Some([late, index]) = self.exchange.unplanned_bytes() {
             statistics.peak_rank_bytes += index / self.around.counters.len() as u64;

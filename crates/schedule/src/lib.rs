@@ -10,12 +10,11 @@ mod disk;
 mod early;
 mod planner;
 mod sharing;
-mod size;
 mod stops;
 
 pub use binomial::{MOST_STEPS, Schedule};
 pub use cursor::{Action, Cursor};
 pub use disk::{Behind, DiskLevel, DiskLimits, Holding};
 pub use early::{Early, Rhythm};
-pub use planner::{Limits, Need, Phase, Pool, Refusal, peak_bytes, peaks, plan};
-pub use size::Size;
+pub use ebbtide_contract::{Refusal, Size};
+pub use planner::{Limits, Need, Phase, Pool, peak_bytes, peaks, plan};

@@ -1,13 +1,13 @@
 //! Dealing a planned job's ranks out to workers, as often as its machines' speeds call for.
 
-use super::{Deal, Dealing, Planned, Portion, Reads};
+use super::{Dealing, Portion, Reads};
+use crate::opaque;
 use bytes::Bytes;
 use ebbtide_ir::ClassedProgram;
-use ebbtide_protocol::{Capacity, Layout, Result, limits, wire};
+use ebbtide_protocol::{Capacity, Layout, Result, limits};
 use ebbtide_runtime::{BlockSeat, Graph, PlannedJob, Summary, stretches_to_deliver};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 /// The ranks that read each set of stretches. Neighbours often read the same.
 pub(super) type Readers = BTreeMap<Reads, BTreeSet<u32>>;
@@ -109,48 +109,11 @@ impl Dealer {
     }
 }
 
-/// Gives portions for [`Planned::redealt`], or `None` if it finds no deal that fits.
+/// Gives portions for [`Planned::redealt`](super::Planned::redealt), or `None` if it finds no deal that fits.
 pub fn deal(Dealing { dealer, machines }: Dealing) -> Result<Option<Vec<Portion>>> {
-    let dealer: Dealer = wire::decode(&dealer)?;
+    let dealer: Dealer = opaque::decode(&dealer)?;
     // A machine that takes more than its share of the ranks must have room for their backlogs too.
     let mut graph = dealer.graph.clone();
     graph.ranks.iter_mut().zip(&dealer.spare_bytes).for_each(|(load, spare)| load.bytes += spare);
     Ok(graph.deal(&machines).ok().map(|dealt| dealer.portions(&dealt)))
-}
-
-pub(super) fn give_pieces(portions: &mut [Portion], piece_of: impl Fn(u32) -> Bytes) {
-    let pieces = portions.iter_mut().flat_map(|portion| &mut portion.pieces);
-    pieces.for_each(|(&rank, piece)| *piece = piece_of(rank));
-}
-
-impl Planned {
-    /// The same plan, with the ranks in other places.
-    pub fn redealt(&self, mut workers: Vec<Portion>) -> Self {
-        let pieces = BTreeMap::from_iter(self.workers.iter().flat_map(|portion| &portion.pieces));
-        give_pieces(&mut workers, |rank| pieces[&rank].clone());
-        Self { workers, follows_speeds: true, ..self.clone() }
-    }
-
-    /// By seat, the estimated work of these phases, up to a factor that all seats share.
-    pub fn work_in(&self, phases: RangeInclusive<usize>, seats: usize) -> Vec<f64> {
-        let mut work = vec![0.0; seats];
-        for portion in &self.workers {
-            let ranks =
-                portion.pieces.keys().filter_map(|&rank| self.phase_work.get(rank as usize));
-            let each = ranks.flat_map(|all| &all[phases.clone()]).copied();
-            work[portion.seat] += each.reduce(|sum, work| sum + work).unwrap_or(portion.work);
-        }
-        work
-    }
-
-    pub fn deal(&self, seats: &[Capacity]) -> Deal {
-        let (mut ranks, mut held) = (vec![Vec::new(); seats.len()], vec![0; seats.len()]);
-        for portion in &self.workers {
-            ranks[portion.seat].extend(portion.pieces.keys());
-            held[portion.seat] += portion.bytes;
-        }
-        let is_full = |(held, seat): (&u64, &Capacity)| held + self.rank_bytes > seat.memory_bytes;
-        let is_tight = held.iter().zip(seats).any(is_full);
-        Deal { ranks, follows_speeds: self.follows_speeds, is_tight }
-    }
 }

@@ -1,129 +1,73 @@
 //! Whether a job fits some machines, and how. `plan`, a submission and a job's lead all ask here.
 
-use super::Room;
-use ebbtide_comm::Allotment;
-use ebbtide_protocol::{Capacity, Error, Layout, Memory, Result};
+use super::{Room, SLOWNESS, usual_speed};
+use ebbtide_protocol::{Capacity, Error, Layout, Result};
 use ebbtide_runtime::Error::Refused;
-use ebbtide_runtime::{MachineShare, Machines, Options, PlannedJob, Size, Summary};
+use ebbtide_runtime::{MachineShare, Machines, Options, PlannedJob, Summary};
 
 /// So small a difference in speed is noise, or what is left of an old rating.
 const ALIKE: f64 = 1.1;
-/// A machine that is so many times as slow as most is left, which costs at most a factor of two.
-pub const SLOWNESS: f64 = 3.0;
 /// The part of a usual machine's cells that any starts with, where cuts slide.
 const LEAST_SHARE: f64 = 0.5;
 
-/// Compiling comes before any plan, so this goes by the size of the stored program alone.
-pub fn check_room_to_compile(program_bytes: u64, machine_bytes: u64) -> Result<()> {
-    /// A node and its worker hold at least so many together.
-    const COPIES: u64 = 5;
-    /// What any worker may take outside the budget.
-    const BUFFER_BYTES: u64 = 24 << 20;
-    let needed = COPIES * program_bytes;
-    if needed.saturating_sub(BUFFER_BYTES) <= machine_bytes {
-        return Ok(());
+/// The plan for machines of like speed, or the refusal.
+pub fn fit(room: &Room, summary: &Summary) -> Result<PlannedJob> {
+    let speeds = vec![1.0; room.seats.len()];
+    let job = fit_by_speeds(room, summary, &speeds, false)?;
+    if job.plan.block.is_none() && room.seats.len() > 1 {
+        deal_evenly(room, &job)?;
     }
-    let [program, needed, most] = [program_bytes, needed, machine_bytes].map(Size);
-    Err(Error::Refused(format!(
-        "compiling a program of {program} takes {needed} of memory or more, and no machine has \
-         more than {most}. Give its large constants as inputs"
-    )))
+    Ok(job)
 }
 
-impl Room {
-    /// What a job has of these parts of machines.
-    pub fn new(options: &Options, layout: &Layout, ranks: u32, shares: &[Capacity]) -> Self {
-        let rank_bytes = Memory::of(shares, ranks).usable_bytes / u64::from(ranks.max(1));
-        let own_bytes = rank_bytes.saturating_sub(layout.overhead_bytes());
-        let for_ranks = |&share: &Capacity| Capacity {
-            memory_bytes: share.memory_bytes
-                - share.memory_bytes / rank_bytes.max(1) * (rank_bytes - own_bytes),
-            ..share
-        };
-        let all = options.machine_bytes.unwrap_or(u64::MAX).min(own_bytes * u64::from(ranks));
-        let options =
-            Options { machine_bytes: Some(all), networked: shares.len() > 1, ..options.clone() };
-        Self { options, layout: layout.clone(), seats: shares.iter().map(for_ranks).collect() }
+/// Plain ranks are yet to be dealt out.
+pub(super) fn fit_by_speeds(
+    room: &Room,
+    summary: &Summary,
+    speeds: &[f64],
+    may_drift: bool,
+) -> Result<PlannedJob> {
+    let machines = machines(&room.seats, speeds, &room.layout, may_drift);
+    if let Some(job) = blocks_without_stragglers(summary, room, &machines) {
+        return Ok(job);
     }
-
-    pub fn with_free_disk(mut self, bytes: u64) -> Self {
-        self.options.free_disk_bytes = Some(bytes);
-        self
-    }
-
-    /// Unless the room on the disks is known, each machine is taken to have so much free. What must be
-    /// left of a disk is left of each, though the plan sees them as one.
-    pub fn with_disks_like(mut self, free_bytes: u64) -> Self {
-        let others = self.seats.len().saturating_sub(1) as u64;
-        let of_others = Allotment::room(free_bytes, true).saturating_mul(others);
-        self.options.free_disk_bytes.get_or_insert(free_bytes.saturating_add(of_others));
-        self
-    }
-
-    /// The plan for machines of like speed, or the refusal.
-    pub fn fit(&self, summary: &Summary) -> Result<PlannedJob> {
-        let speeds = vec![1.0; self.seats.len()];
-        let job = self.fit_by_speeds(summary, &speeds, false)?;
-        if job.plan.block.is_none() && self.seats.len() > 1 {
-            self.deal_evenly(&job)?;
+    let within = |room: &Room| planned(summary, &room.options, &room.seats, &machines);
+    let job = within(room).or_else(|error| match &error {
+        Error::Job(Refused(refusal)) if refusal.of_machines => {
+            blocks_without_the_smallest(summary, room, &machines).ok_or(error)
         }
-        Ok(job)
-    }
-
-    /// Plain ranks are yet to be dealt out.
-    pub(super) fn fit_by_speeds(
-        &self,
-        summary: &Summary,
-        speeds: &[f64],
-        may_drift: bool,
-    ) -> Result<PlannedJob> {
-        let machines = machines(&self.seats, speeds, &self.layout, may_drift);
-        if let Some(job) = blocks_without_stragglers(summary, self, &machines) {
-            return Ok(job);
-        }
-        let within = |room: &Self| planned(summary, &room.options, &room.seats, &machines);
-        let job = within(self).or_else(|error| match &error {
-            Error::Job(Refused(refusal)) if refusal.of_machines => {
-                blocks_without_the_smallest(summary, self, &machines).ok_or(error)
-            }
-            _ => Err(error),
-        });
-        job.map_err(|error| match error {
-            Error::Job(Refused(refusal))
-                if within(&self.clone().with_free_disk(u64::MAX)).is_ok() =>
-            {
-                match self.options.free_disk_bytes.map(|free| Allotment::room(free, true)) {
-                    Some(0) => Error::Full(
-                        "make room for the job's snapshots, or give it more memory".into(),
-                    ),
-                    _ => Error::Refused(format!(
-                        "the disks have too little room for the job's snapshots, so {refusal}"
-                    )),
+        _ => Err(error),
+    });
+    job.map_err(|error| match error {
+        Error::Job(Refused(refusal)) if within(&room.clone().with_free_disk(u64::MAX)).is_ok() => {
+            match room.options.free_disk_bytes.map(|free| ebbtide_contract::disk_room(free, true)) {
+                Some(0) => {
+                    Error::Full("make room for the job's snapshots, or give it more memory".into())
                 }
+                _ => Error::Refused(format!(
+                    "the disks have too little room for the job's snapshots, so {refusal}"
+                )),
             }
-            other => other,
-        })
-    }
+        }
+        other => other,
+    })
+}
 
-    /// A plan for blocks whose cuts slide, if there is one. A machine that was slow in an earlier job
-    /// is likely to have recovered, and if not, it soon loses its cells. So each starts with enough
-    /// to grow back from. See `journal/sliding-cuts.md`.
-    pub(super) fn fit_all(&self, summary: &Summary, speeds: &[f64]) -> Option<PlannedJob> {
-        let least = usual_speed(speeds) * LEAST_SHARE;
-        speeds.iter().any(|&speed| speed < least).then_some(())?;
-        let speeds = Vec::from_iter(speeds.iter().map(|speed| speed.max(least)));
-        let job = self.fit_by_speeds(summary, &speeds, true).ok();
-        job.filter(|job| job.plan.division.as_ref().is_some_and(|division| division.may_slide()))
-    }
+/// A plan for blocks whose cuts slide, if there is one. A machine that was slow in an earlier job
+/// is likely to have recovered, and if not, it soon loses its cells. So each starts with enough
+/// to grow back from. See `journal/sliding-cuts.md`.
+pub(super) fn fit_all(room: &Room, summary: &Summary, speeds: &[f64]) -> Option<PlannedJob> {
+    let least = usual_speed(speeds) * LEAST_SHARE;
+    speeds.iter().any(|&speed| speed < least).then_some(())?;
+    let speeds = Vec::from_iter(speeds.iter().map(|speed| speed.max(least)));
+    let job = fit_by_speeds(room, summary, &speeds, true).ok();
+    job.filter(|job| job.plan.division.as_ref().is_some_and(|division| division.may_slide()))
+}
 
-    pub(super) fn deal_evenly(&self, job: &PlannedJob) -> Result<Vec<Vec<u32>>> {
-        let share = |seat: &Capacity| MachineShare {
-            cores: seat.cores,
-            bytes: seat.memory_bytes,
-            speed: 1.0,
-        };
-        Ok(job.graph.deal(&Vec::from_iter(self.seats.iter().map(share)))?)
-    }
+pub(super) fn deal_evenly(room: &Room, job: &PlannedJob) -> Result<Vec<Vec<u32>>> {
+    let share =
+        |seat: &Capacity| MachineShare { cores: seat.cores, bytes: seat.memory_bytes, speed: 1.0 };
+    Ok(job.graph.deal(&Vec::from_iter(room.seats.iter().map(share)))?)
 }
 
 fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout, may_drift: bool) -> Machines {
@@ -172,12 +116,6 @@ fn planned(
     within(&Options { rank_bytes: Some(largest), ..options.clone() }).map_err(|refusal| {
         Error::Refused(format!("no machine has room for one of this job's ranks: {refusal}"))
     })
-}
-
-pub fn usual_speed(speeds: &[f64]) -> f64 {
-    let mut speeds = speeds.to_vec();
-    speeds.sort_by(f64::total_cmp);
-    speeds[speeds.len() / 2]
 }
 
 /// A straggler would delay every halo however small its block, so it gets none if the others suffice.

@@ -1,7 +1,7 @@
 //! A worker's side of a result: it keeps its ranks' rows until the merger has asked for them.
 
 use super::{Event, out_of_turn};
-use ebbtide_protocol::wire;
+use crate::opaque;
 use ebbtide_runtime::{Ask, Error, Share, ShareRows};
 use rayon::prelude::*;
 use std::sync::{Arc, OnceLock};
@@ -14,16 +14,16 @@ impl Holder {
     pub fn ending(&self, ending: Result<Share, Error>) -> Event {
         ending.and_then(Share::split).map_or_else(failure, |(index, rows)| {
             self.0.get_or_init(|| rows);
-            Event::Done(wire::encode(&index))
+            Event::Done(opaque::encode(&index))
         })
     }
 
     pub(super) fn hand_over(&self, number: u64, asks: &[u8]) -> Event {
-        let Some((rows, asks)) = self.0.get().zip(wire::decode::<Vec<Ask>>(asks).ok()) else {
+        let Some((rows, asks)) = self.0.get().zip(opaque::decode::<Vec<Ask>>(asks).ok()) else {
             return Event::Failed(out_of_turn());
         };
         rows.parcels(&asks).map_or_else(failure, |parcels| {
-            Event::Parcels(number, parcels.into_par_iter().map(|it| wire::encode(&it)).collect())
+            Event::Parcels(number, parcels.into_par_iter().map(|it| opaque::encode(&it)).collect())
         })
     }
 }

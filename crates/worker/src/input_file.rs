@@ -1,17 +1,13 @@
-//! A node's copy of an input, which its workers share. A streamed input is read from it for hours,
-//! and the disk may change it meanwhile, so every page ends in a checksum.
+//! Reading a node's copy of an input, and checking its pages.
 
+use super::{PAGE_BYTES, STORED_PAGE_BYTES, page_checksum};
 use ebbtide_comm::Volume;
 use ebbtide_protocol::{InputSpec, Slabs};
 use ebbtide_runtime::{Input, Source};
 use rayon::prelude::*;
 use std::io;
 use std::sync::Arc;
-use twox_hash::XxHash3_64;
 
-/// Small, since a rank reads its tile in short rows.
-const PAGE_BYTES: usize = 1 << 10;
-const STORED_PAGE_BYTES: usize = PAGE_BYTES + size_of::<u64>();
 /// Bounds what a read needs besides the array that it fills.
 const PAGES_AT_ONCE: usize = 16;
 /// A block reads a whole field at once, while its other threads wait. Each can take so much of it.
@@ -21,29 +17,6 @@ struct InputFile<V>(V, Slabs);
 
 pub fn open_input(input: &InputSpec, file: impl Volume + 'static) -> Input {
     Input { shape: input.shape.clone(), source: Arc::new(InputFile(file, input.slabs())) }
-}
-
-/// What is stored for the part of an input that begins at byte `start`, which must begin a page.
-pub fn paginate(start: usize, bytes: &[u8]) -> Vec<u8> {
-    assert!(start.is_multiple_of(PAGE_BYTES), "only an input's last page may be short");
-    let mut stored = vec![0; bytes.len().div_ceil(PAGE_BYTES) * STORED_PAGE_BYTES];
-    let pages = bytes.chunks(PAGE_BYTES).zip(stored.chunks_mut(STORED_PAGE_BYTES));
-    for (number, (bytes, stored)) in (start / PAGE_BYTES..).zip(pages) {
-        let (page, end) = stored.split_at_mut(PAGE_BYTES);
-        page[..bytes.len()].copy_from_slice(bytes);
-        end.copy_from_slice(&checksum(number, page));
-    }
-    stored
-}
-
-/// Where in the file that part goes.
-pub fn place_of(start: usize) -> u64 {
-    (start / PAGE_BYTES * STORED_PAGE_BYTES) as u64
-}
-
-/// It takes in the page's number, so that no other page will do.
-fn checksum(number: usize, page: &[u8]) -> [u8; 8] {
-    XxHash3_64::oneshot_with_seed(number as u64, page).to_le_bytes()
 }
 
 impl<V: Volume> Source for InputFile<V> {
@@ -74,7 +47,7 @@ impl<V: Volume> InputFile<V> {
             self.0.read((first * STORED_PAGE_BYTES) as u64, &mut stored)?;
             for (number, stored) in (first..).zip(stored.chunks(STORED_PAGE_BYTES)) {
                 let (page, expected) = stored.split_at(PAGE_BYTES);
-                if checksum(number, page) != expected {
+                if page_checksum(number, page) != expected {
                     return Err(io::Error::other("the node's copy of it is damaged"));
                 }
                 let bytes = &page[at % PAGE_BYTES..];
@@ -91,6 +64,7 @@ impl<V: Volume> InputFile<V> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::paginate;
     use ebbtide_comm::testing::MemoryVolume;
 
     fn stored(elements: &[f64]) -> InputFile<MemoryVolume> {

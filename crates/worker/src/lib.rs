@@ -5,8 +5,8 @@ mod fitting;
 mod holder;
 mod input_file;
 mod merging;
+mod opaque;
 mod prepare;
-mod protocol;
 mod ranks;
 mod saver;
 mod search;
@@ -14,43 +14,29 @@ mod shared_count;
 mod theft;
 
 pub use dealing::deal;
-pub use fitting::{SLOWNESS, check_room_to_compile, usual_speed};
+pub use ebbtide_protocol::orders::*;
+pub use fitting::fit;
 pub use holder::Holder;
-pub use input_file::{open_input, paginate, place_of};
+pub use input_file::open_input;
 pub use merging::Merge;
 pub use prepare::{build, compile, plan, screen};
-pub use protocol::*;
 pub use ranks::{Resources, load, set_up_ranks};
 pub use saver::Saver;
 
 use bytes::Bytes;
 use ebbtide_ir::Rank;
-use ebbtide_protocol::credentials::Credentials;
+use ebbtide_kernels::{Compiler, Isa};
 use ebbtide_protocol::timeouts::PULSE_INTERVAL;
-use ebbtide_protocol::{At, Error, Result, limits, wire};
+use ebbtide_protocol::{At, Error, Result, Vectors, limits, wire};
 use ebbtide_runtime::{Boundary, CheckpointSource, Part, free_disk};
 use rustix::process::{Signal, getpid, kill_process_group};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
-use std::net::IpAddr;
-use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
-
-/// The first thing that a worker is sent.
-#[derive(Serialize, Deserialize)]
-pub struct Settings {
-    pub credentials: Credentials,
-    pub ip: IpAddr,
-    pub ports: Option<RangeInclusive<u16>>,
-    pub scratch: PathBuf,
-    pub kernels: PathBuf,
-}
 
 /// The worker's end of its socket.
 struct NodeLink {
@@ -58,6 +44,20 @@ struct NodeLink {
     pulse: Mutex<Pulse>,
     /// The ranks that wait for a part of a checkpoint.
     needy: Mutex<HashMap<Need, mpsc::Sender<Bytes>>>,
+}
+
+/// This build's.
+pub fn engine() -> Engine {
+    Engine {
+        build: ebbtide_runtime::build(),
+        vectors: match Isa::best() {
+            Isa::Sse2 => Vectors::Sse2,
+            Isa::Avx2 => Vectors::Avx2,
+            Isa::Avx512 => Vectors::Avx512,
+        },
+        has_compiler: |scratch| Compiler::find(scratch).is_ok(),
+        tidy_kernels: ebbtide_kernels::tidy_cache,
+    }
 }
 
 /// What `ebbtide worker` does.

@@ -1,9 +1,10 @@
 //! Making a job's result from its workers' parcels, and handing it to the node in pieces.
 
 use super::{Event, Merging};
+use crate::opaque;
 use bytes::Bytes;
-use ebbtide_protocol::{Result, Saved, wire};
-use ebbtide_runtime::{Merger, Statistics};
+use ebbtide_protocol::{Result, Saved};
+use ebbtide_runtime::Merger;
 use rayon::prelude::*;
 
 const PIECE_BYTES: usize = 2 << 20;
@@ -16,15 +17,15 @@ pub struct Merge {
 impl Merge {
     pub fn new(mut order: Merging) -> Result<Self> {
         let shares = std::mem::take(&mut order.shares).into_par_iter();
-        let shares = shares.map(|share| wire::decode(&share)).collect::<Result<_>>()?;
+        let shares = shares.map(|share| opaque::decode(&share)).collect::<Result<_>>()?;
         Ok(Self {
-            merger: Merger::new(&wire::decode(&order.plan)?, shares, order.batch_bytes)?,
+            merger: Merger::new(&opaque::decode(&order.plan)?, shares, order.batch_bytes)?,
             order,
         })
     }
 
     pub fn asks(&self) -> Event {
-        Event::Asks(self.merger.asks().map(|batch| wire::encode(&batch)).collect())
+        Event::Asks(self.merger.asks().map(|batch| opaque::encode(&batch)).collect())
     }
 
     pub fn is_complete(&self) -> bool {
@@ -32,7 +33,7 @@ impl Merge {
     }
 
     pub fn add(&mut self, parcels: Vec<Bytes>, mut send: impl FnMut(Event)) -> Result<()> {
-        let parcels = parcels.into_par_iter().map(|parcel| wire::decode(&parcel));
+        let parcels = parcels.into_par_iter().map(|parcel| opaque::decode(&parcel));
         let pass_on = |elements: &[f64]| {
             let pieces = bytemuck::cast_slice(elements).chunks(PIECE_BYTES);
             pieces.for_each(|piece| send(Event::Elements(Bytes::copy_from_slice(piece))));
@@ -66,13 +67,5 @@ impl Merge {
             reused: false,
             unloaded: None,
         })
-    }
-}
-
-impl Event {
-    pub fn merged(saved: Saved<Vec<usize>>) -> Self {
-        let sweeps = Statistics { workers: Vec::new(), ..saved.outcome.statistics };
-        let misfit = saved.outcome.misfit;
-        Self::Merged(saved.frames(), misfit, sweeps)
     }
 }

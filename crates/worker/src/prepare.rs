@@ -1,13 +1,15 @@
 //! The three stages that get a job ready. It is compiled once, and its kernels are built once for
 //! each kind of processor. Only planning, which is quick, knows of an epoch's machines.
 
-use super::dealing::{Dealer, Readers, give_pieces, readers};
-use super::{Compilation, Compiled, Deal, Planned, Planning, Room};
+use super::dealing::{Dealer, Readers, readers};
+use super::fitting::{deal_evenly, fit, fit_all, fit_by_speeds};
+use super::{Compilation, Compiled, Deal, Planned, Planning, Room, give_pieces};
+use crate::opaque;
 use bytes::Bytes;
 use ebbtide_ir::{ClassedProgram, PackedSweeps};
-use ebbtide_kernels::Source;
+use ebbtide_kernels::{Isa, Source};
 use ebbtide_protocol::sealed::PROGRAM;
-use ebbtide_protocol::{Capacity, Error, Result, Vectors, wire};
+use ebbtide_protocol::{Capacity, Error, Result, Vectors};
 use ebbtide_runtime::{CompiledJob, PlannedJob, Summary};
 use rayon::prelude::*;
 use std::path::Path;
@@ -26,9 +28,9 @@ pub fn compile(compilation: Compilation) -> Result<Compiled> {
     let job = CompiledJob::new(&program, &goal, fuses)?;
     ebbtide_adjoint::check_wrt(&program, &job.summary.wrt).map_err(Error::rejected)?;
     let compiled = Compiled {
-        summary: wire::encode(&(&job.summary, readers(&program))),
-        classes: job.classes.par_iter().map(|it| wire::deflate(&PackedSweeps::new(it))).collect(),
-        source: wire::deflate(&job.source),
+        summary: opaque::encode(&(&job.summary, readers(&program))),
+        classes: job.classes.par_iter().map(|it| opaque::deflate(&PackedSweeps::new(it))).collect(),
+        source: opaque::deflate(&job.source),
         kernel_lines: job.kernel_lines(),
         notes: program.notes.clone(),
         shaped_by: program.shaped_by.clone(),
@@ -41,33 +43,38 @@ pub fn compile(compilation: Compilation) -> Result<Compiled> {
 }
 
 pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
-    let binary = wire::inflate::<Source>(source)?.build(vectors.into(), cache);
-    Ok(wire::deflate(&binary.map_err(super::ranks::from_kernels)?))
+    let isa = match vectors {
+        Vectors::Sse2 => Isa::Sse2,
+        Vectors::Avx2 => Isa::Avx2,
+        Vectors::Avx512 => Isa::Avx512,
+    };
+    let binary = opaque::inflate::<Source>(source)?.build(isa, cache);
+    Ok(opaque::deflate(&binary.map_err(super::ranks::from_kernels)?))
 }
 
 /// Refuses what [`plan`] would.
 pub fn screen(summary: &[u8], room: Room) -> Result<()> {
-    let (summary, _): (Summary, Readers) = wire::decode(summary)?;
-    room.fit(&summary).map(drop)
+    let (summary, _): (Summary, Readers) = opaque::decode(summary)?;
+    fit(&room, &summary).map(drop)
 }
 
 pub fn plan(planning: Planning) -> Result<Planned> {
     let Planning { summary, room, earlier, speeds, may_drift, shuns_slow } = planning;
-    let (summary, readers): (Summary, Readers) = wire::decode(&summary)?;
-    let with_all = (may_drift && !shuns_slow).then(|| room.fit_all(&summary, &speeds)).flatten();
-    let job = with_all.map_or_else(|| room.fit_by_speeds(&summary, &speeds, may_drift), Ok)?;
+    let (summary, readers): (Summary, Readers) = opaque::decode(&summary)?;
+    let with_all = (may_drift && !shuns_slow).then(|| fit_all(&room, &summary, &speeds)).flatten();
+    let job = with_all.map_or_else(|| fit_by_speeds(&room, &summary, &speeds, may_drift), Ok)?;
     let Room { layout, seats, .. } = &room;
     let (dealer, is_plain) = (Dealer::new(readers, &job, layout, seats), job.plan.block.is_none());
     let earlier = earlier.filter(|deal| is_plain && fits(deal, &job, seats));
     let (mut workers, follows_speeds) = match earlier {
         Some(deal) => (dealer.portions(&deal.ranks), deal.follows_speeds),
         None if !is_plain => (dealer.block_portions(&summary, &job), true),
-        None => (dealer.portions(&room.deal_evenly(&job)?), false),
+        None => (dealer.portions(&deal_evenly(&room, &job)?), false),
     };
-    give_pieces(&mut workers, |rank| wire::encode(&job.pieces[rank as usize]));
+    give_pieces(&mut workers, |rank| opaque::encode(&job.pieces[rank as usize]));
     let plain_ranks = 0..if is_plain { job.pieces.len() } else { 0 };
     Ok(Planned {
-        plan: wire::encode(&job.plan),
+        plan: opaque::encode(&job.plan),
         steps: job.plan.steps,
         anchors: job.plan.anchors(),
         saving_bytes: job.plan.result.held_bytes,
@@ -77,7 +84,7 @@ pub fn plan(planning: Planning) -> Result<Planned> {
             .map(|rank| summary.phase_work(&job.plan.phases, rank).collect())
             .collect(),
         follows_speeds,
-        dealer: is_plain.then(|| wire::encode(&dealer)),
+        dealer: is_plain.then(|| opaque::encode(&dealer)),
     })
 }
 

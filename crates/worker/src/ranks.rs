@@ -4,12 +4,13 @@ use super::shared_count::MappedCount;
 use super::{
     Assignment, Event, NodeLink, Order, Portion, Pulse, Saver, Settings, open_input, out_of_turn,
 };
+use crate::opaque;
 use ebbtide_comm::testing::{Delayed, Disturbance};
 use ebbtide_comm::{self as comm, Transport, tcp};
 use ebbtide_kernels::{Binary, Library};
 use ebbtide_protocol::credentials::server_name;
 use ebbtide_protocol::timeouts::{LINK_STALL, PULSE_INTERVAL};
-use ebbtide_protocol::{At, Error, Result, wire};
+use ebbtide_protocol::{At, Error, Result};
 use ebbtide_runtime::{CheckpointSource, Inputs, Piece, Plan, Resume, Setup, SharedCount, Worker};
 use rayon::prelude::*;
 use std::collections::HashMap;
@@ -48,10 +49,10 @@ pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Wor
         library,
         checkpoints,
     } = resources;
-    let plan: Plan = wire::decode(&config.plan)?;
-    let pieces = portion.pieces.into_par_iter().map(|(_, piece)| wire::decode(&piece));
+    let plan: Plan = opaque::decode(&config.plan)?;
+    let pieces = portion.pieces.into_par_iter().map(|(_, piece)| opaque::decode(&piece));
     let mut pieces = pieces.collect::<Result<Vec<_>>>()?;
-    let unpack = |class| wire::inflate(class).map(ebbtide_ir::PackedSweeps::unpack);
+    let unpack = |class| opaque::inflate(class).map(ebbtide_ir::PackedSweeps::unpack);
     let classes = portion.classes.into_par_iter().map(|(n, class)| Ok((n, unpack(class)?)));
     Piece::join(&mut pieces, classes.collect::<Result<Vec<_>>>()?);
     let setup = Setup {
@@ -196,7 +197,7 @@ fn make_room_to_decode(portion: &Portion) {
 }
 
 pub fn load(kernels: &[u8], scratch: &Path) -> Result<Arc<Library>> {
-    Ok(wire::inflate::<Binary>(kernels)?.load(scratch).map_err(from_kernels)?.into())
+    Ok(opaque::inflate::<Binary>(kernels)?.load(scratch).map_err(from_kernels)?.into())
 }
 
 pub fn from_kernels(error: ebbtide_kernels::Error) -> Error {

@@ -30,9 +30,6 @@ pub fn hoist(rank: &RankProgram, wrt: &[&str]) -> Hoisted {
 }
 
 impl Hoisted {
-    /// The message of the check with which a plain adjoint gives up. The job must then start again.
-    pub const NEEDS_CARE: &str = "a huge or infinite value needs the careful adjoint";
-
     /// For a pass that only changes the order of instructions.
     pub fn parts_mut(&mut self) -> (&mut Block, &Tables) {
         (&mut self.main, &self.emitter.tables)

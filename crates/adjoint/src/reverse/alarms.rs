@@ -6,7 +6,6 @@
 
 use super::Reverser;
 use super::faint::HUGE;
-use crate::Hoisted;
 use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary, Binary::*, DType, Inst, Op, Reduction, Value};
 
@@ -70,7 +69,7 @@ impl Reverser<'_> {
                 let total = self.e.shaped(Op::Total, columns, &[]);
                 self.is_finite(total)
             };
-            self.e.push(Op::Check { message: Hoisted::NEEDS_CARE.into() }, vec![is_quiet], None);
+            self.e.push(Op::Check { message: ebbtide_ir::NEEDS_CARE.into() }, vec![is_quiet], None);
         }
     }
 }

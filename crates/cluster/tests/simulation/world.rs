@@ -241,6 +241,10 @@ impl Host for Surroundings {
         Ok(self.disk.state().contents.log.clone())
     }
 
+    fn build(&self) -> u64 {
+        ebbtide_runtime::build()
+    }
+
     fn start_worker(&self) -> io::Result<WorkerLink> {
         Ok(worker::start(self.network.clone(), self.machine))
     }

@@ -7,8 +7,8 @@
 //! its holders return.
 
 use super::{Checkpoint, Job, Ledger};
+use ebbtide_contract::Boundary;
 use ebbtide_protocol::Spec;
-use ebbtide_runtime::Boundary;
 
 /// The newest, and one to fall back to.
 const LATEST_KEPT: usize = 2;

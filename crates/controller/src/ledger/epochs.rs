@@ -6,8 +6,8 @@ use super::{
 };
 use crate::placement::is_starved;
 use crate::telemetry::seconds;
+use ebbtide_contract::Progress;
 use ebbtide_protocol::{Capacity, Error, JobId, Result};
-use ebbtide_runtime::Progress;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

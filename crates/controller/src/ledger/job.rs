@@ -2,8 +2,8 @@
 
 use super::{Boot, Epoch, Owners, Seat, Stamp, checkpoints};
 use crate::telemetry::seconds;
+use ebbtide_contract::Boundary;
 use ebbtide_protocol::{Attempt, Error, Reached, Searching, Spec};
-use ebbtide_runtime::Boundary;
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
 
@@ -163,7 +163,7 @@ impl Job {
     pub(super) fn stop(&mut self, state: State, now: Stamp) {
         // A search's state counts what one submission has computed.
         if let State::Failed(error) = &state
-            && (self.is_search() || matches!(error, Error::Job(ebbtide_runtime::Error::Model(_))))
+            && (self.is_search() || matches!(error, Error::Job(ebbtide_contract::Error::Model(_))))
         {
             self.shed(0);
         }

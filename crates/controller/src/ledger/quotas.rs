@@ -1,8 +1,8 @@
 //! What a user's storage quota has room for.
 
 use super::{Command, Edition, Ledger, Report, State};
+use ebbtide_contract::Size;
 use ebbtide_protocol::{Error, JobId, Result, Spec, Upload};
-use ebbtide_runtime::Size;
 use std::collections::BTreeMap;
 use std::iter::empty;
 

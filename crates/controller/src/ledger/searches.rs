@@ -51,7 +51,7 @@ impl Ledger {
         let Some(asker) = spec.asked_by else { return Ok(false) };
         let search = self.search_of(asker)?;
         Ok(self.jobs.get(&id).is_some_and(|job| {
-            matches!(job.state, State::Failed(Error::Job(ebbtide_runtime::Error::Model(_))))
+            matches!(job.state, State::Failed(Error::Job(ebbtide_contract::Error::Model(_))))
                 && job.changed > search.submitted
                 && job.claimants().any(|owner| owner == user)
         }))

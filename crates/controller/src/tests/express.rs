@@ -3,8 +3,8 @@
 use super::lab::{GIB, Lab, job};
 use crate::ledger::*;
 use ebbtide_comm::testing::Dice;
+use ebbtide_contract::Forecast;
 use ebbtide_protocol::*;
-use ebbtide_runtime::Forecast;
 
 const HOURS: f64 = 6.0 * 3600.0;
 

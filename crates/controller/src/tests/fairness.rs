@@ -434,10 +434,10 @@ fn a_full_disk_is_tried_by_one_job_a_minute() {
 #[test]
 fn no_fault_costs_a_job_its_turn() {
     use Cause::*;
-    let lost = LostCheckpoint(ebbtide_runtime::Boundary(1));
+    let lost = LostCheckpoint(ebbtide_contract::Boundary(1));
     let (away, short) = (HoldersAway { as_of: None }, Shortage { least_bytes: 1 });
     // A departure with every machine still there is that of one which has come back.
-    let aside = CheckpointAway(ebbtide_runtime::Boundary(1));
+    let aside = CheckpointAway(ebbtide_contract::Boundary(1));
     for causes in
         [&[away][..], &[lost], &[aside], &[HoldersBack], &[Upgrade], &[Departure], &[Crash, short]]
     {

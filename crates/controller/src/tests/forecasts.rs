@@ -3,9 +3,9 @@
 use super::*;
 use crate::EpochStatus;
 use crate::experience::{Conditions, Experience};
+use ebbtide_contract::{Corrections, Progress};
 use ebbtide_protocol::timeouts::EXPERIENCE_KEPT;
 use ebbtide_protocol::{Spent, Stage};
-use ebbtide_runtime::{Corrections, Progress};
 
 const ROUND_TRIP: Duration = Duration::from_millis(1);
 

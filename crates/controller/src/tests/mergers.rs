@@ -492,7 +492,7 @@ fn a_merger_keeps_the_checkpoints_that_are_further() {
     let reaching = |era, step| {
         let (mut ledger, fixed) = (lab.ledger.clone(), Group { lease: epoch, serial: step });
         let manifest = Blob { group: fixed, hash: Hash([0; 32]), len: 0, home: None };
-        let boundary = ebbtide_runtime::Boundary(step);
+        let boundary = ebbtide_contract::Boundary(step);
         let reached = Reached { boundary, stage: 0, progress: Default::default() };
         let checkpoint = Checkpoint { manifest, fixed, reached, anchors: None };
         let report = Report::Checkpoint(checkpoint, Spent::default());

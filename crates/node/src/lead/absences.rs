@@ -2,10 +2,10 @@
 
 use super::Lead;
 use crate::checkpoints::Manifest;
+use ebbtide_contract::Progress;
 use ebbtide_controller::ledger::{Checkpoint, Report};
 use ebbtide_protocol::timeouts::{LINK_STALL, SEARCH_INTERVAL};
 use ebbtide_protocol::{Stage, stored};
-use ebbtide_runtime::Progress;
 use ebbtide_store::{self as store, Group};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};

@@ -7,10 +7,10 @@ use super::preparation::PreparedJob;
 use super::speeds::{Stretch, Workload};
 use crate::epoch_error::EpochError;
 use crate::worker_group::slowest;
+use ebbtide_contract::{Goal, MachineShare, Progress};
 use ebbtide_protocol::Capacity;
+use ebbtide_protocol::orders::{Dealing, Event, Order, usual_speed};
 use ebbtide_protocol::timeouts::{REPORT_INTERVAL, RESTART, SPEEDS_WATCHED};
-use ebbtide_runtime::{Goal, MachineShare, Progress};
-use ebbtide_worker::{Dealing, Event, Order, usual_speed};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 

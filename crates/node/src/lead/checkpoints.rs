@@ -7,13 +7,13 @@ use super::stragglers::Move;
 use crate::checkpoints::{Capture, Captured, Manifest, Manifests, Pieces, latest};
 use crate::epoch_error::EpochError;
 use crate::worker_group::{SeatStatus, Task, slowest};
+use ebbtide_contract::{Anchors, Area, Boundary};
 use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
+use ebbtide_protocol::orders::Portion;
 use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART, SHEDDING};
 use ebbtide_protocol::{Error, Result, Spent, stored};
-use ebbtide_runtime::{Anchors, Area, Boundary, build};
 use ebbtide_store::Group;
-use ebbtide_worker::Portion;
 use futures::future::{FutureExt, join_all};
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -61,7 +61,7 @@ impl Lead {
         });
         let reads = join_all(reads.collect::<Vec<_>>());
         let manifests = self.manifests.get_or_init(|| reads.map(Manifests::from_iter)).await;
-        if manifests.values().flatten().any(|manifest| manifest.build != build()) {
+        if manifests.values().flatten().any(|manifest| manifest.build != self.node.host().build()) {
             let reason = "another version of Ebbtide took its checkpoints, so it starts again";
             return Err(EpochError::setback(Cause::Upgrade, reason));
         }
@@ -271,7 +271,8 @@ impl Lead {
         let variant = Manifest::variant(self.is_careful.load(Relaxed));
         let areas = BTreeMap::from_iter(captured.iter().flat_map(|it| it.areas.clone()));
         let areas = Vec::from_iter(areas.into_values());
-        let mut manifest = Manifest { build: build(), variant, areas, ..Manifest::default() };
+        let mut manifest =
+            Manifest { build: self.node.host().build(), variant, areas, ..Manifest::default() };
         for Captured { written, .. } in captured {
             manifest.fixed.extend(written.fixed);
             manifest.moving.extend(written.moving);

@@ -4,10 +4,10 @@ use super::Lead;
 use crate::epoch_error::EpochError;
 use crate::inputs::{Delivery, Reuse};
 use crate::worker_group::Task;
+use ebbtide_contract::Size;
+use ebbtide_protocol::orders::Portion;
 use ebbtide_protocol::wire;
-use ebbtide_runtime::Size;
 use ebbtide_store::Hash;
-use ebbtide_worker::Portion;
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 

@@ -2,11 +2,11 @@
 
 use super::Lead;
 use crate::epoch_error::EpochError;
+use ebbtide_contract::Error::Refused;
 use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::{Cause, Seat, Setback};
+use ebbtide_protocol::orders::{Compiled, Order, Room};
 use ebbtide_protocol::{Capacity, Error, Memory};
-use ebbtide_runtime::Error::Refused;
-use ebbtide_worker::{Compiled, Order, Room};
 
 /// More than any machine has, though the most machines' sum does not overflow.
 const AMPLE_BYTES: u64 = 1 << 46;

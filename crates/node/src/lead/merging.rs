@@ -6,8 +6,8 @@ use crate::spool::Spool;
 use crate::worker_group::Task;
 use crate::worker_process::WorkerProcess;
 use bytes::Bytes;
-use ebbtide_runtime::Statistics;
-use ebbtide_worker::{Event, Order};
+use ebbtide_contract::Statistics;
+use ebbtide_protocol::orders::{Event, Order};
 
 impl Lead {
     /// Gives the result as it is stored, its misfit, and its sweeps' figures.

@@ -3,8 +3,8 @@
 //! A checkpoint's cost is guessed from its duration, but can be far more where cores are few. So
 //! the first pass measures it too, by the steps that it takes during each and between them.
 
+use ebbtide_contract::{Anchors, Boundary};
 use ebbtide_protocol::timeouts::CHECKPOINT_SETTLING;
-use ebbtide_runtime::{Anchors, Boundary};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::time::Instant;

@@ -5,14 +5,14 @@ use crate::epoch_error::EpochError;
 use crate::spool::Spool;
 use crate::worker_process::WorkerProcess;
 use bytes::Bytes;
+use ebbtide_contract::Boundary;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
 use ebbtide_controller::{Allocation, MoveReason};
 use ebbtide_protocol::backoff::Backoff;
+use ebbtide_protocol::orders::{Calibration, Errand, Event, Order, Ran};
 use ebbtide_protocol::timeouts::{LEADING_HOLD, STEP_AWAITED};
 use ebbtide_protocol::{Asker, Error, Reached, Spec, Stage, Upload};
-use ebbtide_runtime::Boundary;
 use ebbtide_store::Blob;
-use ebbtide_worker::{Calibration, Errand, Event, Order, Ran};
 use futures::FutureExt;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -164,7 +164,7 @@ impl Lead {
                 Ok(ran) => {
                     self.tell(|status| status.note = None);
                     match &ran.end {
-                        Ok(_) | Err(Error::Job(ebbtide_runtime::Error::Model(_))) => {
+                        Ok(_) | Err(Error::Job(ebbtide_contract::Error::Model(_))) => {
                             return Ok(ran);
                         }
                         Err(lost @ Error::Lost(_)) => lost.clone(),

@@ -6,8 +6,8 @@
 use super::Lead;
 use crate::epoch_error::EpochError;
 use crate::worker_group::{SeatStatus, Task};
+use ebbtide_protocol::orders::Planned;
 use ebbtide_protocol::timeouts::{SPEED_INTERVAL, SPEED_KEPT, SPEEDS_AVERAGED, SPEEDS_WATCHED};
-use ebbtide_worker::Planned;
 use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -283,5 +283,5 @@ fn a_machine_to_which_data_gives_more_work_is_not_rated_a_straggler() {
             timesheet.stretch(0, 1, &[Workload { work: 1.0, longest: 1.0 }; 2]).unwrap().speeds;
         speeds[0] / speeds[1]
     };
-    assert!(slowness(10) < ebbtide_worker::SLOWNESS && slowness(1) > 9.9);
+    assert!(slowness(10) < ebbtide_protocol::orders::SLOWNESS && slowness(1) > 9.9);
 }

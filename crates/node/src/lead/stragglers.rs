@@ -7,8 +7,8 @@ use crate::epoch_error::EpochError;
 use crate::worker_group::{SeatStatus, slowest};
 use ebbtide_controller::MoveReason;
 use ebbtide_controller::ledger::Cause;
+use ebbtide_protocol::orders::{Planned, SLOWNESS};
 use ebbtide_protocol::timeouts::{STEP_AWAITED, STRAGGLER_WINDOW};
-use ebbtide_worker::{Planned, SLOWNESS};
 use std::time::Duration;
 use tokio::time::Instant;
 

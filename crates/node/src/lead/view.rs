@@ -10,9 +10,9 @@ use bytes::Bytes;
 use ebbtide_controller::ledger::{Applied, Boot, Command, Member, Stamp};
 use ebbtide_controller::{LeaderRequest, Roster};
 use ebbtide_protocol::backoff::Backoff;
+use ebbtide_protocol::orders::{Order, Ran};
 use ebbtide_protocol::{Capacity, JobId, Spec, Upload};
 use ebbtide_store::{Blob, Copies, Store};
-use ebbtide_worker::{Order, Ran};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

@@ -5,7 +5,7 @@ use super::Saved;
 use crate::Result;
 use crate::stored::SCHEMA;
 use bytes::Bytes;
-use ebbtide_runtime::{Source, Tensor};
+use ebbtide_contract::{Source, Tensor};
 use serde::{Serialize, Serializer};
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -11,7 +11,7 @@ pub use profile::{Laps, Profile};
 pub use skimming::Placed;
 
 use crate::JobId;
-use ebbtide_runtime::{Outcome, Tensor};
+use ebbtide_contract::{Outcome, Tensor};
 use serde::{Deserialize, Serialize};
 
 /// A result, in the form in which it is stored: it describes itself.

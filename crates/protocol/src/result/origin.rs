@@ -54,7 +54,7 @@ impl Origin {
     pub fn kind(&self, has_gradients: bool) -> Kind {
         if self.notes.contains_key(Self::CALIBRATION) {
             Kind::Calibration
-        } else if self.notes.contains_key(ebbtide_products::REWRITTEN_FOR) {
+        } else if self.notes.contains_key(ebbtide_ir::REWRITTEN_FOR) {
             Kind::of_program(&self.notes, has_gradients)
         } else {
             Kind::of_released(self.model(), has_gradients)

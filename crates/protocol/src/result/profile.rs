@@ -1,6 +1,6 @@
 //! What a profiled job notes outside its sweeps.
 
-use ebbtide_runtime::{Lines, wall_clock};
+use ebbtide_contract::{Lines, wall_clock};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

@@ -1,23 +1,8 @@
 //! The checkpoints of the first pass that a job needs, to do without its snapshots after a loss.
 
-use super::{PhasePlan, Plan};
+use super::{Anchors, PhasePlan, Plan};
 use ebbtide_blocks::SWEEP_STEPS;
 use ebbtide_schedule::Rhythm;
-use serde::{Deserialize, Serialize};
-
-/// A resumed reverse pass stores all the states from one anchor to the next, if it has snapshots
-/// enough. It then repeats each step only once.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Anchors {
-    /// Those of the loops that are reversed.
-    pub steps: u64,
-    /// Closer ones would spare no steps.
-    pub apart: u64,
-    /// At multiples of this, a checkpoint cuts none of the blocks' sweeps in two.
-    pub stride: u64,
-    /// The first pass's part of the job's time.
-    pub first_pass: f64,
-}
 
 impl Plan {
     /// For the sweeps from anchors, if they can run beside the reversal. Only several blocks do that.

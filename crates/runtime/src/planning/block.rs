@@ -234,9 +234,10 @@ fn rooms(bytes: u64, needs: &[Need], schedules: &[Schedule]) -> Vec<[u64; 2]> {
 
 impl PlannedJob {
     /// A block's own cells of the frame, unless the job is interpreted.
-    pub fn area(&self, block: usize) -> Option<Area> {
+    pub fn area(&self, block: usize) -> Option<crate::Area> {
         let whole = || Some(Area::whole(self.pieces[block].sizes.frame.as_ref()?.shape));
-        self.plan.division.as_ref().map(|division| division.own(block)).or_else(whole)
+        let own = self.plan.division.as_ref().map(|division| division.own(block));
+        own.or_else(whole).map(crate::plain_area)
     }
 }
 

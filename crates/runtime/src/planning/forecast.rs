@@ -3,125 +3,55 @@
 
 use super::cost::{fused_time, visit_expected};
 use super::division::LONG_PERIOD;
-use super::{Goal, Graph, Options};
+use super::{Forecast, Goal, Graph, Options};
 use ebbtide_blocks::{SWEEP_STEPS, THREAD_BYTES};
 use ebbtide_compiler::{as_compiled, frame_of};
 use ebbtide_ir::{AsClasses, Block, Frame, Op, RankProgram};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 /// A gradient's arithmetic in forward runs, and how many of its sweeps send messages.
 const GRADIENT_WORK: f64 = 5.0;
 const GRADIENT_SWEEPS: f64 = 2.0;
 const INTERPRETER_SLOWNESS: f64 = 10.0;
-/// A network's bandwidth is taken to go with its latency: 1 ms with 400 MB/s, or 40 us with 10 GB/s.
-/// Packing, and the work that goes on while they travel, hide three quarters of the bytes.
-const BYTES_A_ROUND_TRIP: f64 = 4.0 * 400e3;
-/// The start and the end of a job on several machines.
-const ROUND_TRIPS_OUTSIDE: f64 = 100.0;
-/// Every step waits for its slowest machine, so each doubling adds this part to the network's time.
-const STRAGGLING: f64 = 0.15;
 /// How deep a halo a block usually sends for each step.
 const HALO_CELLS: f64 = 1.25;
 
-/// What a whole job asks of its machines and their network.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Forecast {
-    /// Seconds of one core: of all the ranks, and of the busiest.
-    pub work_s: f64,
-    pub longest_s: f64,
-    /// How often, one after another, a rank waits for what another has just sent.
-    pub crossings: f64,
-    /// The most that a machine sends, among 2, 4, 8 and so on.
-    pub sent_bytes: Vec<f64>,
-    /// Memory with which all the ranks are sure to fit.
-    pub ample_bytes: u64,
-}
-
-/// How many times as long as its forecast each part of a job takes on some cluster.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Corrections {
-    pub work: f64,
-    pub network: f64,
-}
-
-impl Default for Corrections {
-    /// The forecast is for a core on its own, and a machine's cores share its memory.
-    fn default() -> Self {
-        Self { work: 2.0, network: 1.0 }
-    }
-}
-
-impl Forecast {
-    /// `None` if the program is not well formed, which its job will report.
-    pub fn new(program: &impl AsClasses, options: &Options) -> Option<Self> {
-        let program = &*program.as_classes();
-        program.verify().ok()?;
-        // A block has a thread for each rank at most, and each has its rings.
-        let frame = frame_of(program).filter(|_| options.compiled);
-        let threads = frame.map(|_| program.ranks.len() as f64);
-        let rings = threads.map_or(0.0, |threads| threads * THREAD_BYTES as f64);
-        let program = as_compiled(program);
-        let program = &*program.joined();
-        let is_gradient = options.goal != Goal::Forward;
-        let (work, sweeps) =
-            if is_gradient { (GRADIENT_WORK, GRADIENT_SWEEPS) } else { (1.0, 1.0) };
-        let work = work * if options.compiled { 1.0 } else { INTERPRETER_SLOWNESS };
-        let each = |rank: &RankProgram| {
-            let time = work * fused_time(&rank.main, &rank.tables);
-            (time, ample_bytes(rank, is_gradient), crossings(&rank.main))
-        };
-        let classes: Vec<_> = program.classes.par_iter().map(each).collect();
-        let ranks = Vec::from_iter(program.ranks.iter().map(|rank| classes[rank.class as usize]));
-        let graph = Graph::new(program).loaded(|rank| (ranks[rank].0, 0));
-        let (crossings, sent_bytes) = match frame.zip(threads) {
-            Some((frame, most)) => halos(&program.classes[0], frame, most as usize, is_gradient),
-            None => (
-                sweeps * ranks.iter().map(|rank| rank.2).fold(0.0, f64::max),
-                sent_bytes(&graph).map(|bytes| sweeps * bytes).collect(),
-            ),
-        };
-        Some(Self {
-            work_s: 1e-9 * ranks.iter().map(|rank| rank.0).sum::<f64>(),
-            longest_s: 1e-9 * ranks.iter().map(|rank| rank.0).fold(0.0, f64::max)
-                / threads.unwrap_or(1.0),
-            ample_bytes: (rings + ranks.iter().map(|rank| rank.1).sum::<f64>()) as u64,
-            crossings,
-            sent_bytes,
-        })
-        .filter(|this| {
-            (this.work_s + this.crossings + this.sent_bytes.iter().sum::<f64>()).is_finite()
-        })
-    }
-
-    /// The wait on machines that have `cores` together, each counted by its speed.
-    pub fn seconds(
-        &self,
-        machines: usize,
-        cores: f64,
-        round_trip: Duration,
-        by: Corrections,
-    ) -> f64 {
-        by.work * self.computing_s(cores) + by.network * self.network_s(machines, round_trip)
-    }
-
-    pub fn computing_s(&self, cores: f64) -> f64 {
-        self.longest_s.max(self.work_s / cores)
-    }
-
-    pub fn network_s(&self, machines: usize, round_trip: Duration) -> f64 {
-        let Some(halvings) = (machines - 1).checked_ilog2() else { return 0.0 };
-        let at = |nth: u32| {
-            *self.sent_bytes.get(nth as usize).or(self.sent_bytes.last()).unwrap_or(&0.0)
-        };
-        // Between two powers of two, or the fewest would seem to have the short borders of the most.
-        let part = (machines as f64).log2() - f64::from(halvings);
-        let bytes = part * at(halvings) + (1.0 - part) * at(halvings.saturating_sub(1));
-        let trips = self.crossings / 2.0 + bytes / BYTES_A_ROUND_TRIP;
-        let straggling = 1.0 + STRAGGLING * (machines as f64 / 2.0).log2();
-        (ROUND_TRIPS_OUTSIDE + trips * straggling) * round_trip.as_secs_f64()
-    }
+/// `None` if the program is not well formed, which its job will report.
+pub fn forecast(program: &impl AsClasses, options: &Options) -> Option<Forecast> {
+    let program = &*program.as_classes();
+    program.verify().ok()?;
+    // A block has a thread for each rank at most, and each has its rings.
+    let frame = frame_of(program).filter(|_| options.compiled);
+    let threads = frame.map(|_| program.ranks.len() as f64);
+    let rings = threads.map_or(0.0, |threads| threads * THREAD_BYTES as f64);
+    let program = as_compiled(program);
+    let program = &*program.joined();
+    let is_gradient = options.goal != Goal::Forward;
+    let (work, sweeps) = if is_gradient { (GRADIENT_WORK, GRADIENT_SWEEPS) } else { (1.0, 1.0) };
+    let work = work * if options.compiled { 1.0 } else { INTERPRETER_SLOWNESS };
+    let each = |rank: &RankProgram| {
+        let time = work * fused_time(&rank.main, &rank.tables);
+        (time, ample_bytes(rank, is_gradient), crossings(&rank.main))
+    };
+    let classes: Vec<_> = program.classes.par_iter().map(each).collect();
+    let ranks = Vec::from_iter(program.ranks.iter().map(|rank| classes[rank.class as usize]));
+    let graph = Graph::new(program).loaded(|rank| (ranks[rank].0, 0));
+    let (crossings, sent_bytes) = match frame.zip(threads) {
+        Some((frame, most)) => halos(&program.classes[0], frame, most as usize, is_gradient),
+        None => (
+            sweeps * ranks.iter().map(|rank| rank.2).fold(0.0, f64::max),
+            sent_bytes(&graph).map(|bytes| sweeps * bytes).collect(),
+        ),
+    };
+    Some(Forecast {
+        work_s: 1e-9 * ranks.iter().map(|rank| rank.0).sum::<f64>(),
+        longest_s: 1e-9 * ranks.iter().map(|rank| rank.0).fold(0.0, f64::max)
+            / threads.unwrap_or(1.0),
+        ample_bytes: (rings + ranks.iter().map(|rank| rank.1).sum::<f64>()) as u64,
+        crossings,
+        sent_bytes,
+    })
+    .filter(|this| (this.work_s + this.crossings + this.sent_bytes.iter().sum::<f64>()).is_finite())
 }
 
 /// One partition serves every power of two, since it is made by halving.

@@ -14,7 +14,6 @@ mod forecast;
 mod gathers;
 mod graph;
 mod limits;
-mod machine;
 mod occasions;
 pub(crate) mod partition;
 mod plan;
@@ -24,13 +23,14 @@ mod rings;
 mod slow;
 mod windows;
 
-pub use anchors::Anchors;
 pub use block::BlockPlan;
 pub use compiled::{CompiledJob, Summary};
 pub use division::{BlockSeat, Machines};
-pub use forecast::{Corrections, Forecast};
+pub use ebbtide_contract::{
+    Anchors, Corrections, Forecast, Goal, Options, free_disk, spare_memory,
+};
+pub use forecast::forecast;
 pub use graph::{Graph, Load};
-pub use machine::{free_disk, spare_memory};
 pub use plan::{Output, PhasePlan, Plan};
 pub use results::ResultSize;
 pub use slow::slow_on_blocks;
@@ -42,7 +42,7 @@ use account::Account;
 use compiled::PhaseSummary;
 use cost::StepCosts;
 pub(crate) use cost::work_of;
-use ebbtide_comm::{Allotment, Gather, Reserve};
+use ebbtide_comm::{Gather, Reserve};
 use ebbtide_ir::{AsClasses, Member, Rank, Sweeps};
 use ebbtide_schedule::{DiskLimits, Limits, Need, Phase, Pool, Refusal, Schedule, peak_bytes};
 use serde::{Deserialize, Serialize};
@@ -58,66 +58,6 @@ const WAITING_BYTES: u64 = 4 << 30;
 const AMPLE_BYTES: u64 = 1 << 56;
 /// More memory is advised only if it would leave at most this part of the repeats.
 const WORTH_ADVICE: f64 = 0.9;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Goal {
-    /// A plain run: no record, no snapshots.
-    Forward,
-    /// With no names, the program's own default.
-    Gradient { wrt: Vec<Arc<str>> },
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Options {
-    pub goal: Goal,
-    /// Each rank's budget. With `None`, the job takes at most half of `machine_bytes`, unless it
-    /// cannot do with less.
-    pub rank_bytes: Option<u64>,
-    /// The memory that the machines have for all the ranks together. With `None`, most of what
-    /// this machine has free.
-    pub machine_bytes: Option<u64>,
-    /// The most that a worker may keep on disk, for each of its ranks. With `None`, half of what
-    /// its disk has free.
-    pub disk_bytes: Option<u64>,
-    /// What the machines' disks have free together. With `None`, what this machine has for
-    /// temporary files.
-    pub free_disk_bytes: Option<u64>,
-    /// The most steps to repeat, for each step of the run.
-    pub max_recompute: f64,
-    /// Whether pure stretches become compiled kernels. The bits are the same either way.
-    pub compiled: bool,
-    // Gains fewer repeated steps; that gain was not measured by itself. Off, since on one machine
-    // fresh memory is priced at 1.5 ns a byte, and can cost more than a repeat. A job's lead turns
-    // it on for several machines. See journal/schedules.md.
-    /// Whether messages will cross a network. A repeated step then costs far more than its
-    /// arithmetic, so the plan uses all the memory that it may.
-    pub networked: bool,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            goal: Goal::Gradient { wrt: Vec::new() },
-            rank_bytes: None,
-            machine_bytes: None,
-            disk_bytes: None,
-            free_disk_bytes: None,
-            max_recompute: 2.0,
-            compiled: true,
-            networked: false,
-        }
-    }
-}
-
-impl Options {
-    pub fn check(&self) -> Result<(), Error> {
-        let given = self.max_recompute;
-        if given.is_nan() || given < 0.0 {
-            return Err(Error::Invalid(format!("max_recompute must be 0 or more, not {given}")));
-        }
-        Ok(())
-    }
-}
 
 /// A program that is ready to run, on any placement and with any values of its inputs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -367,7 +307,7 @@ fn disk_limits(options: &Options, cores: usize) -> DiskLimits {
     let cores = cores.min(cost::CORES_A_DISK) as f64;
     DiskLimits {
         rank_bytes: options.disk_bytes.unwrap_or(u64::MAX),
-        machine_bytes: Allotment::room(free, options.disk_bytes.is_some()),
+        machine_bytes: ebbtide_contract::disk_room(free, options.disk_bytes.is_some()),
         least_period: 1,
         behind: None,
         byte_cost: cores * cost::DISK_BYTE,

@@ -18,7 +18,8 @@ fn forecast(side: usize, options: GridOptions) -> Forecast {
         });
         add_misfit(last * last);
     });
-    Forecast::new(&case.program, &Options { goal: Goal::Forward, ..Options::default() }).unwrap()
+    ebbtide_runtime::forecast(&case.program, &Options { goal: Goal::Forward, ..Options::default() })
+        .unwrap()
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! The cluster, as a search reaches it through its node.
 
+use crate::opaque;
 use crate::{Errand, Event, NodeLink, Order, Ran, out_of_turn};
 use bytes::Bytes;
-use ebbtide_protocol::{At, Error, OnDisk, Result, Saved, Spec, Upload, wire};
+use ebbtide_protocol::{At, Error, OnDisk, Result, Saved, Spec, Upload};
 use ebbtide_store::{Blob, CHUNK_BYTES};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -57,7 +58,7 @@ impl Cluster<'_> {
 
     pub fn keep(&self, state: &impl Serialize) -> Result<()> {
         let node = BufWriter::with_capacity(CHUNK_BYTES, Elements(self.link));
-        wire::encode_to(node, state).at("a search's state")?;
+        opaque::encode_to(node, state).at("a search's state")?;
         self.link.send(&Event::Errand(Errand::Keep));
         Ok(())
     }
@@ -66,7 +67,7 @@ impl Cluster<'_> {
     pub fn recall<State: DeserializeOwned>(&self, blob: Blob) -> Result<State> {
         self.through_disk(blob, |file| {
             // SAFETY: the file has no name, and nothing writes it any more.
-            wire::decode(&unsafe { memmap2::Mmap::map(&file) }.at(self.scratch.display())?)
+            opaque::decode(&unsafe { memmap2::Mmap::map(&file) }.at(self.scratch.display())?)
         })
     }
 

@@ -7,7 +7,7 @@ use ebbtide_ir::{ClassedProgram, DType, Type};
 use ebbtide_products::{Purpose, Weighted, direction_of, tangent, weighted, weights_of};
 use ebbtide_protocol::sealed::PROGRAM;
 use ebbtide_protocol::{Error, InputSpec, Kind, Result, Spec, Upload};
-use ebbtide_runtime::{Forecast, Goal, Options, Tensor, numerics_version};
+use ebbtide_runtime::{Goal, Options, Tensor, numerics_version};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -168,7 +168,7 @@ impl<'a> Model<'a> {
         let spec = Spec {
             program: Upload::of(&bytes),
             ranks: program.ranks.len() as u32,
-            forecast: Forecast::new(program, &options),
+            forecast: ebbtide_runtime::forecast(program, &options),
             options,
             kind: Some(Kind::of_program(&program.notes, reverses)),
             ..self.spec.clone()

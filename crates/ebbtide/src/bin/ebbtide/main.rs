@@ -89,10 +89,10 @@ fn dispatch(command: Command) -> Result<()> {
             // A heap for each thread would keep what each epoch's large messages have freed there.
             // SAFETY: it only changes which heap a thread allocates from.
             unsafe { libc::mallopt(libc::M_ARENA_MAX, 2) };
-            Ok(ebbtide_cluster::run_node(options)?)
+            Ok(ebbtide_cluster::run_node(options, ebbtide_worker::engine())?)
         }
         Command::Web { port, asking } => web::serve(port, &asking),
         Command::Convert(conversion) => conversion.run(),
-        Command::Worker => ebbtide_cluster::run_worker(),
+        Command::Worker => ebbtide_worker::run_worker(),
     }
 }

@@ -1,6 +1,6 @@
 //! The user's limits that only a run can find out that it passes. It stops, or its result says so.
 
-use crate::{Plan, Size, Statistics};
+use crate::{Size, Statistics};
 use serde::{Deserialize, Serialize};
 
 const REMEDY: &str = "or carry the requests in the state, so that memory is planned for them";
@@ -34,13 +34,13 @@ impl Excess {
     }
 
     /// For a run that began at its inputs. One that resumes must make its snapshots again.
-    pub(crate) fn of_repeats(plan: &Plan, run: &Statistics) -> Option<Self> {
-        let allowed = (plan.max_recompute * run.steps as f64).max(plan.recomputed_steps as f64);
+    pub fn of_repeats(max_recompute: f64, planned_repeats: u64, run: &Statistics) -> Option<Self> {
+        let allowed = (max_recompute * run.steps as f64).max(planned_repeats as f64);
         (run.recomputed_steps as f64 > allowed).then_some(Self::Repeats)
     }
 
     /// Why a job stops if its late messages alone take more of a worker's disk than its `cap`.
-    pub(crate) fn refusal(cap: u64) -> crate::Error {
+    pub fn refusal(cap: u64) -> crate::Error {
         crate::Error::TooLarge(format!(
             "the job's late messages fit neither in its memory nor in the {} that `--disk` gives \
              a worker. Raise `--disk` or `--memory`, {REMEDY}",

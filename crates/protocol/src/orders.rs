@@ -1,23 +1,59 @@
 //! What a node and its worker say to each other. Programs, plans and states pass through the node
 //! as plain bytes: only workers decode them, so no job can bring a node down.
 
-use bytes::Bytes;
-use ebbtide_ir::Rank;
-use ebbtide_protocol::{
+mod deals;
+mod pages;
+mod room;
+
+pub use deals::{SLOWNESS, give_pieces, usual_speed};
+pub use pages::{PAGE_BYTES, STORED_PAGE_BYTES, page_checksum, paginate, place_of};
+pub use room::check_room_to_compile;
+
+use crate::credentials::Credentials;
+use crate::{
     Capacity, Error, Iterate, JobId, Layout, Profile, Reached, Spec, Spent, Upload, Vectors,
 };
-use ebbtide_runtime::{Area, Boundary, Goal, Lines, MachineShare, Options, Part, Progress};
+use bytes::Bytes;
+use ebbtide_contract::{
+    Area, Boundary, Goal, Lines, MachineShare, Options, Part, Progress, Statistics,
+};
+use ebbtide_ir::Rank;
 use ebbtide_store::Blob;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// By name, a job's inputs and where their elements are.
-pub type Arrays<Place> = BTreeMap<Arc<str>, (ebbtide_protocol::InputSpec, Place)>;
+pub type Arrays<Place> = BTreeMap<Arc<str>, (crate::InputSpec, Place)>;
 
 /// By input, what is read of it.
-pub type Reads = BTreeMap<Arc<str>, BTreeSet<ebbtide_runtime::Stretch>>;
+pub type Reads = BTreeMap<Arc<str>, BTreeSet<ebbtide_contract::Stretch>>;
+
+/// All else that a node knows of the engine in its own executable.
+#[derive(Clone, Copy)]
+pub struct Engine {
+    /// Differs between any two engines whose sources differ.
+    pub build: u64,
+    /// The widest that this processor has.
+    pub vectors: Vectors,
+    /// Given a scratch folder.
+    pub has_compiler: fn(&Path) -> bool,
+    /// Given the folder of compiled kernels.
+    pub tidy_kernels: fn(&Path),
+}
+
+/// The first thing that a worker is sent.
+#[derive(Serialize, Deserialize)]
+pub struct Settings {
+    pub credentials: Credentials,
+    pub ip: IpAddr,
+    pub ports: Option<RangeInclusive<u16>>,
+    pub scratch: PathBuf,
+    pub kernels: PathBuf,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
@@ -89,7 +125,7 @@ pub enum Event {
     /// The next bytes of one of the result's arrays.
     Elements(Bytes),
     /// The rest of the result, its misfit, and its sweeps' figures.
-    Merged(Vec<ebbtide_protocol::Frame>, f64, ebbtide_runtime::Statistics),
+    Merged(Vec<crate::Frame>, f64, Statistics),
     Errand(Errand),
     Failed(Error),
     /// The link to this worker broke or stalled.
@@ -105,6 +141,14 @@ pub enum Event {
     OutOfMemory,
     /// The same, if something else has.
     Killed,
+}
+
+impl Event {
+    pub fn merged(saved: crate::Saved<Vec<usize>>) -> Self {
+        let sweeps = Statistics { workers: Vec::new(), ..saved.outcome.statistics };
+        let misfit = saved.outcome.misfit;
+        Self::Merged(saved.frames(), misfit, sweeps)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -180,7 +224,7 @@ pub struct Planning {
     pub earlier: Option<Deal>,
     /// By seat, the speeds by which blocks are sized.
     pub speeds: Vec<f64>,
-    /// As in [`Machines`](ebbtide_runtime::Machines).
+    /// As in the planner's `Machines`.
     pub may_drift: bool,
     /// Whether this very job has found some of them too slow to keep.
     pub shuns_slow: bool,
@@ -208,7 +252,7 @@ pub struct Dealing {
 pub struct Planned {
     pub plan: Bytes,
     pub steps: u64,
-    pub anchors: Option<ebbtide_runtime::Anchors>,
+    pub anchors: Option<ebbtide_contract::Anchors>,
     /// The memory that the first seat needs for the result, once the ranks have ended.
     pub saving_bytes: u64,
     /// What the fullest rank will hold.
@@ -264,7 +308,7 @@ pub struct Assignment {
     pub config: RunConfig,
     pub worker: u32,
     pub portion: Portion,
-    /// As in [`Resume`](ebbtide_runtime::Resume).
+    /// As in the runtime's `Resume`.
     pub writers: BTreeMap<Boundary, Vec<Rank>>,
     /// Each input, and the file that holds its elements.
     pub inputs: Arrays<PathBuf>,
@@ -277,7 +321,7 @@ pub struct Assignment {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Merging {
     pub job: JobId,
-    pub origin: ebbtide_protocol::Origin,
+    pub origin: crate::Origin,
     pub plan: Bytes,
     /// The index of each worker's share.
     pub shares: Vec<Bytes>,

@@ -1,16 +1,24 @@
 //! What this machine has free.
 
-use ebbtide_comm::Volume;
 use ebbtide_ir::address_space;
 use std::path::Path;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
+/// With less than this free, the store may be refusing work, and a volume gives up all it holds.
+pub const SCARCE_BYTES: u64 = 256 << 20;
+/// No plan counts on the last of a disk, and no payloads grow into it.
+pub const SPARED_BYTES: u64 = 2 * SCARCE_BYTES;
 /// What a worker maps beside its ranks' memory: code, stacks, and the unused ends of its heaps.
 const OWN_MAPPINGS: u64 = 256 << 20;
 
 /// What the disk of a folder has free.
 pub fn free_disk(folder: &Path) -> u64 {
-    std::fs::File::open(folder).map_or(0, |folder| folder.free_bytes())
+    rustix::fs::statvfs(folder).map_or(0, |space| space.f_bavail.saturating_mul(space.f_frsize))
+}
+
+/// How much of a disk's free space may be taken, with or without a limit from the user.
+pub fn disk_room(free_bytes: u64, is_limited: bool) -> u64 {
+    free_bytes.saturating_sub(SPARED_BYTES.max(if is_limited { 0 } else { free_bytes / 2 }))
 }
 
 /// Four fifths of what this machine has free, or of what this process's limits leave it.

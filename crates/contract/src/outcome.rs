@@ -1,22 +1,9 @@
-//! What a worker's ranks make, and a job's result.
+//! A job's result.
 
-use crate::origin::{Origin, Symptom};
-use crate::rank::Contribution;
-use crate::{Excess, ModelFailure, Tensor, WorkerProfile};
+use crate::{Excess, Tensor, WorkerProfile};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-
-/// What one worker's ranks produced, or that the model failed.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Share {
-    pub(crate) contributions: Vec<Contribution>,
-    pub(crate) failure: Option<ModelFailure>,
-    pub(crate) symptoms: Vec<Symptom>,
-    pub(crate) origins: Vec<Origin>,
-    pub(crate) excesses: BTreeSet<Excess>,
-    pub statistics: Statistics,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcome<A = Tensor> {
@@ -51,11 +38,11 @@ impl Idleness {
     pub const NOTE: &str = "idle loop at ";
     pub const ALWAYS: &str = "never took a turn";
 
-    pub(crate) fn note(&mut self, turns: f64) {
+    pub fn note(&mut self, turns: f64) {
         self.merge(Self { was_idle: turns == 0.0, has_turned: turns > 0.0 });
     }
 
-    pub(crate) fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self) {
         self.was_idle |= other.was_idle;
         self.has_turned |= other.has_turned;
     }
@@ -95,7 +82,7 @@ pub struct Statistics {
 
 impl Statistics {
     /// Adds another worker's.
-    pub(crate) fn include(&mut self, other: &Self) {
+    pub fn include(&mut self, other: &Self) {
         self.forward_s = self.forward_s.max(other.forward_s);
         self.reverse_s = self.reverse_s.max(other.reverse_s);
         self.busy_s += other.busy_s;

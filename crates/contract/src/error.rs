@@ -1,8 +1,7 @@
 //! The ways in which a job can fail, told apart by what a caller should do about them.
 
-use crate::Boundary;
+use crate::{Boundary, Refusal};
 use ebbtide_ir::Rank;
-use ebbtide_schedule::Refusal;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -47,10 +46,10 @@ pub enum Error {
 impl Error {
     /// Whether the job is to start again with the careful adjoint, and has not failed.
     pub fn needs_care(&self) -> bool {
-        matches!(self, Self::Model(failure) if ebbtide_compiler::needs_care(&failure.message))
+        matches!(self, Self::Model(failure) if failure.message.contains(ebbtide_ir::NEEDS_CARE))
     }
 
-    pub(crate) fn invalid(why: impl ToString) -> Self {
+    pub fn invalid(why: impl ToString) -> Self {
         Self::Invalid(why.to_string())
     }
 }

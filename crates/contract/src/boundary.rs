@@ -3,6 +3,9 @@
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 
+/// The most steps in a run, over all its time loops.
+pub const MOST_STEPS: u64 = 1 << 26;
+
 /// A moment between two steps. Later ones are greater.
 ///
 /// Its low half counts the steps of both passes, whose boundaries all ranks pass whatever the
@@ -11,11 +14,11 @@ use std::cmp::Ordering;
 pub struct Boundary(pub u64);
 
 impl Boundary {
-    const END: u64 = 2 * ebbtide_comm::MOST_STEPS;
+    const END: u64 = 2 * MOST_STEPS;
     const HALF: u32 = u64::BITS / 2;
 
     /// Before the first pass runs this step, numbered over the whole run.
-    pub(crate) fn forward(step: u64) -> Self {
+    pub fn forward(step: u64) -> Self {
         Self(step)
     }
 
@@ -57,11 +60,11 @@ impl Boundary {
     }
 
     /// Its place in the order of all boundaries.
-    pub(crate) fn place(self) -> u64 {
+    pub fn place(self) -> u64 {
         self.0.rotate_left(Self::HALF)
     }
 
-    pub(crate) fn at_place(place: u64) -> Self {
+    pub fn at_place(place: u64) -> Self {
         Self(place.rotate_right(Self::HALF))
     }
 
