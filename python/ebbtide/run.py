@@ -119,12 +119,15 @@ def plan(
     ranks: int | None = None,
     plain_ranks: bool = False,
     cluster: Cluster | Place | None = None,
+    dir: Place | None = None,
+    progress: Progress = True,
     **options: Unpack[Options],
 ) -> Report:
-    """The schedule that `gradient` would follow, and its cost. Raises `Refused` if none fits."""
+    """The schedule that `gradient` would follow, and its cost. Raises `Refused` if none fits. It
+    takes the same arguments, though it keeps nothing in `dir` and shows no progress."""
     parsed = _native.Options(**options)
     job = problem(model, Dataset(inputs), ranks, parsed.wrt, plain_ranks)
-    with nullcontext() if cluster is None else connected(cluster, None) as connection:
+    with nullcontext() if cluster is None else connected(cluster, dir) as connection:
         return Report(*_native.plan(job, parsed, connection and connection._client))
 
 

@@ -44,10 +44,14 @@ def inspect(
     ranks: int | None = None,
     plain_ranks: bool = False,
     rank: int = 0,
+    cluster: Cluster | Place | None = None,
+    dir: Place | None = None,
+    progress: Progress = True,
     **options: Unpack[Options],
 ) -> Report:
     """One rank's `program` beside its adjoint, its `record` of messages beside their transpose,
-    and the `schedule`. Peers may depend on data, so this runs the model on this machine."""
+    and the `schedule`. Peers may depend on data, so this runs the model in this process. It takes
+    the arguments of `gradient`, but has no use for `cluster`, `dir` or `progress`."""
     parsed = parse(options, inputs)
     job = problem(model, Dataset(inputs), ranks, parsed.wrt, plain_ranks)
     return Report(*_native.inspect(job, parsed, rank))

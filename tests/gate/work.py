@@ -30,8 +30,8 @@ TIMELESS = re.compile(r"crates/(adjoint|cluster|compiler|ir|kernels|model|schedu
 RANDOM_PROGRAMS = "crates/fuzz/tests/random_programs.rs"
 
 #: The tests of users' files, for the least versions of libraries that pyproject.toml allows.
-OF_FILES = """axes_rise changing_files dates gauge_* grids_of_files layouts opening real_files
-    saving staggered stored_values ugrid valid_ranges"""
+OF_FILES = """axes_rise changing_files dates gauge_* grids_of_files layouts opening other_writers
+    real_files saving staggered stored_values ugrid valid_ranges"""
 #: The tests of inputs, results, products and calibration, for a run in which all arrays are large.
 OF_SIZES = """awkward_arrays calibration changing_files dates events failed_outputs jax layouts
     objective_inputs one_version opening posterior products saving stored_values torch

@@ -206,7 +206,8 @@ impl Outcome {
             provenance["product"] = self.kind().to_string().into();
         }
         if let Some(path) = inputs {
-            let whole = std::path::absolute(path).unwrap_or_else(|_| path.into());
+            let whole = std::path::absolute(path).ok().filter(|_| !crate::files::is_url(path));
+            let whole = whole.unwrap_or_else(|| path.into());
             provenance["inputs"] = whole.to_string_lossy().into();
         }
         provenance

@@ -10,6 +10,7 @@ from ebbtide.calibration.detached import submit_calibration
 from ebbtide.calibration.result import Calibration
 from ebbtide.calibration.settings import OTHERS
 from ebbtide.errors import InputError
+from ebbtide.files.remote import is_url
 
 
 def calibrate(keywords: str, as_inputs: Callable[[str], Any]) -> bytes:
@@ -52,6 +53,12 @@ def _value(text: str) -> float | str:
         return text
 
 
+def _place(encoded: list[int]) -> str:
+    """A model may change the working directory."""
+    place = os.fsdecode(bytes(encoded))
+    return place if is_url(place) else os.path.join(os.getcwd(), place)
+
+
 def _bounds(text: str) -> list[float | str | None]:
     if text.count(",") != 1:
         raise InputError(f"--bounds takes LOWER,UPPER or NAME=LOWER,UPPER, not `{text}`")
@@ -61,8 +68,7 @@ def _bounds(text: str) -> list[float | str | None]:
 READERS: dict[str, Callable[[Any], Any]] = {
     **dict.fromkeys(("options", "plain"), lambda value: value),
     "floats": float,
-    # A model may change the working directory.
-    "paths": lambda path: os.path.join(os.getcwd(), os.fsdecode(bytes(path))),
+    "paths": _place,
 }
 SETTINGS: dict[str, Callable[[str], Any]] = {
     **dict.fromkeys(("scale", "prior_mean", "prior_sigma", "mask"), _value),

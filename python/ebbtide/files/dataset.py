@@ -30,6 +30,7 @@ from ebbtide.files.reading import (
     steadied,
     variables_of,
 )
+from ebbtide.files.remote import is_url, open_url
 from ebbtide.files.roles import is_geographic, role_of_list
 from ebbtide.files.series import check_indexes, times_of
 from ebbtide.files.sources import sources_of
@@ -87,18 +88,23 @@ class Dataset:
                 "Only a calibration or an objective takes a list of events"
             )
         #: The arrays' file. A dataset in memory names none: it may have changed since it was read.
-        self.path = None if isinstance(source, Mapping) else str(Path(source).absolute())
-        with in_library:
-            self._version = Version(Path(self.path)) if self.path else None
+        self.path: str | None = None
+        self._version: Version | None = None
+        self.source: Mapping[Any, Any]
+        self.let_go: Callable[[], None]
+        if isinstance(source, Mapping):
+            self.source, self.let_go = steadied(source), lambda: None
+        elif is_url(source):
+            self.path = os.fspath(source)
+            self._version, (self.source, self.let_go) = open_url(self.path)
+        else:
+            self.path = str(Path(source).absolute())
+            with in_library:
+                self._version = Version(Path(self.path))
+            self.source, self.let_go = open_arrays(Path(source))
         #: The same file, if it has been saved again.
         self._anew: Dataset | None = None
         self._valid_range: Any = source.valid_range if isinstance(source, File) else {}
-        self.let_go: Callable[[], None]
-        self.source, self.let_go = (
-            (steadied(source), lambda: None)
-            if isinstance(source, Mapping)
-            else open_arrays(Path(source))
-        )
         #: Whether the order of `names` is only a convention.
         self.is_unordered = UNORDERED in getattr(self.source, "encoding", {})
         self._turns: Turns = {}

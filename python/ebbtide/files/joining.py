@@ -11,6 +11,7 @@ from ebbtide.errors import InputError
 from ebbtide.files.ranges import parts_of
 from ebbtide.files.sources import JOINED, sources_of
 from ebbtide.files.units import same_units
+from ebbtide.files.values import holds_times
 
 STRICTLY: Any = {"compat": "equals", "join": "exact", "combine_attrs": "drop_conflicts"}
 #: The attributes that say what an array's numbers mean.
@@ -26,7 +27,7 @@ def joined(files: Sequence[Any]) -> Any:
         groups.setdefault(frozenset(file.data_vars), []).append(file)
     try:
         _match_meanings(files)
-        each = [_tiled(groups[key]) for key in sorted(groups, key=sorted)]
+        each = [_combined(groups[key]) for key in sorted(groups, key=sorted)]
         whole = xarray.merge(each, **STRICTLY)
     except (TypeError, ValueError) as error:
         raise InputError(
@@ -57,19 +58,60 @@ def _name(part: Any) -> str:
     return min(sources_of(*part.variables.values()), default="a file")
 
 
-def _tiled(files: Sequence[Any]) -> Any:
-    """Along one axis after another, of those on which they differ."""
+def _combined(files: Sequence[Any]) -> Any:
+    """Each array is joined along its own axes, since they may have several clocks, or faces beside
+    their cells."""
+    import xarray
+
     first, *others = files
     if not others:
         return first
-    dims = [dim for dim in first.indexes if all(dim in x.indexes for x in others)]
-    dims = [d for d in dims if not all(x.indexes[d].equals(first.indexes[d]) for x in others)]
-    if not dims:
+    clocks = {dim: name for dim in first.dims if (name := _only_dates(files, dim))}
+    files = [x.assign_coords({dim: x[name].values for dim, name in clocks.items()}) for x in files]
+    if not (dims := {*_differing(files)}):
         raise ValueError(f"no axis's coordinate tells {_name(first)} from {_name(others[0])}")
+    spans = dict.fromkeys(frozenset(dims & {*x.dims}) for x in first.variables.values())
+    widest = [span for span in spans if not any(span < other for other in spans)]
+    each = [_tiled([x.drop_dims(dims - span) for x in files], len(widest) > 1) for span in widest]
+    whole = xarray.merge(each, **STRICTLY).drop_vars(clocks) if each[1:] or clocks else each[0]
+    return whole[[*first.data_vars, *whole.coords]]
+
+
+def _only_dates(files: Sequence[Any], dim: Any) -> Any:
+    """The name of an axis's one list of dates, if it has no coordinate and the files' differ."""
+    if any(dim in x.variables for x in files):
+        return None
+    lists = [
+        {k for k, v in x.variables.items() if v.dims == (dim,) and _are_dates(v)} for x in files
+    ]
+    if any(names != lists[0] for names in lists) or len(lists[0]) != 1:
+        return None
+    [name] = lists[0]
+    return None if all(x.variables[name].equals(files[0].variables[name]) for x in files) else name
+
+
+def _are_dates(variable: Any) -> bool:
+    return variable.dtype.kind != "m" and holds_times(variable)
+
+
+def _differing(files: Sequence[Any]) -> list[Any]:
+    first, *others = files
+    dims = [dim for dim in first.indexes if all(dim in x.indexes for x in others)]
+    return [d for d in dims if not all(x.indexes[d].equals(first.indexes[d]) for x in others)]
+
+
+def _tiled(files: Sequence[Any], may_repeat: bool) -> Any:
+    """Along one axis after another, of those on which they differ. Some of the files' arrays
+    `may_repeat`, if the others tell the files apart."""
+    first, *others = files
+    if not (dims := _differing(files)):
+        for other in (x for x in others if not (may_repeat and _are_equal(first, x))):
+            raise ValueError(f"no axis's coordinate tells {_name(first)} from {_name(other)}")
+        return first
     slabs: dict[tuple[Any, ...], list[Any]] = {}
     for file in files:
         slabs.setdefault((*file.indexes[dims[0]],), []).append(file)
-    return _end_to_end([_tiled(slab) for cells, slab in slabs.items() if cells], dims[0])
+    return _end_to_end([_tiled(x, may_repeat) for cells, x in slabs.items() if cells], dims[0])
 
 
 def _end_to_end(parts: list[Any], dim: str) -> Any:

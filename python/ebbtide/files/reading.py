@@ -64,7 +64,7 @@ def open_arrays(path: Path) -> tuple[Mapping[Any, Any], Callable[[], None]]:
 
         if kind == "zarr":
             # xarray would take out a `..` by its letters, which is wrong after a link.
-            return _open_zarr(path.resolve()), lambda: None
+            return open_zarr(path.resolve()), lambda: None
         store = netcdf_store(path)
         try:
             if store.ds.disk_format == "NETCDF3" and not _is_whole(path, store.ds):
@@ -107,16 +107,20 @@ def _is_whole(path: Path, file: Any) -> bool:
         return False
 
 
-def _open_zarr(path: Path) -> Any:
+def open_zarr(place: Any) -> Any:
     """Zarr gives every array a fill value, which need not mark anything as missing. In Zarr 2,
     xarray keeps a `_FillValue` nowhere else, so there even Zarr's default of 0 may be a mark. Only
     an axis's own coordinate can have no gaps."""
     import xarray
     import zarr
 
-    dataset = xarray.open_dataset(path, engine="zarr", consolidated=False, **AS_STORED)
-    group = zarr.open_group(path, mode="r", use_consolidated=False)
+    from ebbtide.files.zarr_headers import Amended, changes
+
+    group = zarr.open_group(place, mode="r", use_consolidated=False)
     arrays = dict(group.arrays())
+    needed = {name: changes(arrays[name], number) for number, name in enumerate(sorted(arrays))}
+    store: Any = Amended(group.store, needed) if any(needed.values()) else place
+    dataset = xarray.open_dataset(store, engine="zarr", consolidated=False, **AS_STORED)
     _check_groups(arrays, group.group_keys())
     for name, array in arrays.items():
         variable, fill = dataset.variables[name], array.metadata.fill_value

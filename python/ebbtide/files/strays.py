@@ -24,7 +24,10 @@ def check_unnamed(name: str, shape: tuple[int, ...], labels: Mapping[str, Label]
 def check_unknown(name: str, labels: Mapping[str, Label], axes: Axes) -> None:
     """So could one whose axes have names that say nothing."""
     own = labels[name]
-    if all(re.fullmatch(r"dim_\d+", str(dim)) for dim in own.dims) and not own.is_rearranged:
+    if (
+        all(re.fullmatch(r"dim_\d+(_dim_\d+)?", str(dim)) for dim in own.dims)
+        and not own.is_rearranged
+    ):
         return check_unnamed(name, own.shape, labels)
     unknown = [dim for dim in own.dims if axes.is_unknown(dim)]
     is_map = len(own.dims) > 1 and unknown[-2:] == [*own.dims[-2:]]

@@ -33,7 +33,8 @@ class Version:
     """That of a file as it was opened, long before its values are read. An `.npz` stays open."""
 
     def __init__(self, path: Path) -> None:
-        self._path, self._is_store = path, path.is_dir()
+        self._path: Path | str = path
+        self._is_store = path.is_dir()
         is_npz = path.suffix.lower() == ".npz"
         if path.is_file() and not is_npz:
             flush_writers(path)
@@ -98,7 +99,7 @@ class Version:
     def _files_of(self, name: str) -> list[str]:
         if not self._is_store:
             return [str(self._path)]
-        folders = os.walk(self._path / name, followlinks=True)
+        folders = os.walk(f"{self._path}/{name}", followlinks=True)
         return sorted(os.path.join(at, x) for at, _, names in folders for x in names)
 
     def _chunks_of(self, name: str, at: tuple[Any, ...] | None) -> Iterator[str]:
@@ -107,7 +108,7 @@ class Version:
             return
         import zarr
 
-        folder = self._path / name
+        folder = f"{self._path}/{name}"
         if name not in self._arrays:
             self._arrays[name] = zarr.open_array(folder, mode="r")
         array = self._arrays[name]

@@ -114,8 +114,9 @@ def _old_readings(dataset: Dataset, new: Any, mask: str) -> set[str]:
 
     def is_map(name: str) -> bool:
         if axes(name) and axes(mask):
-            return {*axes(mask)} <= {*axes(name)}
-        return shape(name)[-2:] == shape(mask)
+            sides = dataset.axes.order(axes(mask))[-2:]
+            return {*sides} <= {*axes(name)}
+        return shape(name)[-2:] == shape(mask)[-2:]
 
     def goes_with(name: str, listing: str, more_axes: int) -> bool:
         if listing not in dataset.names or len(shape(name)) != len(shape(listing)) + more_axes:

@@ -19,20 +19,26 @@ CENTRES = {
 WORDS = {"y": "lat", "x": "lon"}
 
 
+def as_map(dataset: Dataset, name: str) -> NDArray[Any]:
+    """An input without the axes of length one that lead it, as a time does in NEMO's grid files."""
+    values = dataset[name]
+    return values.reshape(values.shape[-2:]) if {*values.shape[:-2]} == {1} else values
+
+
 def latitudes_and_longitudes(dataset: Dataset, name: str) -> list[list[str]]:
     """The inputs that may hold a map's latitudes, and those that may hold its longitudes. Beside
     coordinates with two axes, those with one are only nominal."""
-    label, labels, shape = dataset.label(name), dataset.labels(), dataset[name].shape
+    label, labels, shape = dataset.label(name), dataset.labels(), as_map(dataset, name).shape
 
     def axes_shared(role: str, axis: int, other: str) -> int:
         theirs = labels.get(other)
         if not _holds_degrees(role, other, dataset.variables[other] if theirs else None):
             return 0
         if label and theirs:
-            if theirs.order[-2:] == label.order and np.prod(theirs.shape) == np.prod(shape):
+            if theirs.order[-2:] == label.order[-2:] and np.prod(theirs.shape) == np.prod(shape):
                 return 2
-            return int(theirs.order == (label.order[axis],))
-        return {(shape[axis],): 1, shape: 2}.get(dataset[other].shape, 0)
+            return int(theirs.order == (label.order[-2:][axis],))
+        return {(shape[axis],): 1, shape: 2}.get(as_map(dataset, other).shape, 0)
 
     found = []
     for axis, role in enumerate("yx"):
@@ -78,10 +84,10 @@ def own_coordinates(dataset: Dataset, name: str) -> list[str]:
     if label is None:
         return ["y", "x"]
     found = []
-    for role, axis, way in zip("yx", label.order, ["northing", "easting"], strict=True):
+    for role, axis, way in zip("yx", label.order[-2:], ["northing", "easting"], strict=True):
         fitting = [
             other
-            for order in (label.order, (axis,))
+            for order in (label.order, label.order[-2:], (axis,))
             for other, theirs in dataset.labels().items()
             if theirs.order == order
             and (order != (axis,) or axis not in dataset.names)

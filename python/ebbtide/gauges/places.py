@@ -11,7 +11,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.units import METRES
 from ebbtide.gauges.cells import nearest, originals, sites
-from ebbtide.gauges.coordinates import holes, own_coordinates, true_coordinates
+from ebbtide.gauges.coordinates import as_map, holes, own_coordinates, true_coordinates
 
 EARTH_RADIUS = 6371e3
 MOST_NAMED = 20
@@ -29,9 +29,11 @@ class Chart:
     """Where the cells of a mask are: by latitude and longitude, or in the map's own y and x."""
 
     def __init__(self, dataset: Dataset, mask: str, *, geographic: bool) -> None:
-        self.mask, self.wet, self.geographic = mask, dataset[mask] > 0, geographic
+        self.mask, self.wet, self.geographic = mask, as_map(dataset, mask) > 0, geographic
         if self.wet.ndim != 2:
-            raise InputError(f"`{mask}` has shape {self.wet.shape}, but must have the axes (y, x)")
+            raise InputError(
+                f"`{mask}` has shape {self.wet.shape}, but must be one map: select a record"
+            )
         names = (true_coordinates if geographic else own_coordinates)(dataset, mask)
         #: The inputs that hold the positions. Without them, positions are rows and columns.
         self.names = [name for name in names if name in dataset.names]

@@ -10,6 +10,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.files.units import METRES
 from ebbtide.gauges.attach import merged
+from ebbtide.gauges.coordinates import as_map
 from ebbtide.gauges.places import Chart
 from ebbtide.observations.placing import landmarks, place
 
@@ -97,10 +98,11 @@ def with_observations(
 
 
 def _floor(dataset: Dataset, name: str, mask: str) -> NDArray[Any]:
-    depths, unit = dataset[name], str(getattr(dataset.label(name), "units", None) or "m").lower()
-    if depths.shape != dataset[mask].shape or unit not in METRES:
+    depths, wet = as_map(dataset, name), as_map(dataset, mask) > 0
+    unit = str(getattr(dataset.label(name), "units", None) or "m").lower()
+    if depths.shape != wet.shape or unit not in METRES:
         raise InputError(f"`{name}` must hold a length for each cell of `{mask}`")
-    if np.median(np.nan_to_num(depths[dataset[mask] > 0])) <= 0:
+    if np.median(np.nan_to_num(depths[wet])) <= 0:
         raise InputError(f"`{name}` must count downward from the surface")
     return depths * METRES[unit]
 

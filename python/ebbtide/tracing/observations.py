@@ -61,7 +61,8 @@ class Observations:
         self._grid, self._inputs, self._name, self._sizes = grid, inputs, name, schedule.sizes
         self._steps, self._firsts, self._counts = map(asarray, schedule[1:4])
         self._dt, self._copies, self._originals = float(dt), schedule.copies, schedule.originals
-        self._wet = np.where(grid.read(inputs[mask]) > 0, 1.0, 0.0)
+        wet = grid.read(inputs[mask])
+        self._wet = np.where((wet.reshape(wet.shape[-2:]) if wet.ndim > 2 else wet) > 0, 1.0, 0.0)
 
     def when_due(self, n: Array, compare: Callable[["Points"], object]) -> None:
         """Calls `compare(points)` on every rank, if step `n` has any."""

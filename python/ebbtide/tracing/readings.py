@@ -33,7 +33,7 @@ class Readings:
         known = TIMETABLES.setdefault(dataset, {})
         table = known[run] = known.get(run) or timetable(dataset, *run)
         # A grid of faces or corners has one row or column more or less than the cells.
-        if (abs(np.subtract(dataset[mask].shape, grid.shape)) > 1).any():
+        if (abs(np.subtract(dataset[mask].shape[-2:], grid.shape)) > 1).any():
             raise InputError(
                 f"the gauges are placed on `{mask}`, of shape {dataset[mask].shape}, but the grid "
                 f"has {grid.shape}: give `eb.Readings` and `eb.with_gauges` a `mask` of the grid's"

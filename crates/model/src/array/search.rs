@@ -4,6 +4,9 @@ use crate::error::ensure;
 use crate::{Traced, arange, full, insist, select, trace};
 use ebbtide_ir::{DType, ShapeText};
 
+/// As a part of the nearest interval: a clock that adds up its steps may pass a series' end by so much.
+const ROUNDING: f64 = 1e-6;
+
 /// Which side of its equals a value is placed on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -27,8 +30,12 @@ pub fn interpolate_in_time(
     let (time, count) = (time.into(), times.length());
     ensure!(count > 1 && time.shape().is_empty(), Shape, "expected several times, and one to find");
     insist(times.diff(0).gt(0), "the times of a series must ascend");
-    let covered = time.ge(times.take(0, 0)) & time.le(times.take(-1, 0));
+    let [first, second, last_but_one, last] = [0, 1, -2, -1].map(|at| times.take(at, 0));
+    let covered = (first - time).le(ROUNDING * (second - first))
+        & (time - last).le(ROUNDING * (last - last_but_one));
     insist(covered, "the time is outside those of the series");
+    let within = select(time.lt(first), first, select(time.gt(last), last, time));
+    let time = time - (time - within).stop_gradient();
     let record = times.interval(time);
     let (low, high) = (times.gather(record, 0), times.gather(record + 1, 0));
     let weight = (time - low) / (high - low);

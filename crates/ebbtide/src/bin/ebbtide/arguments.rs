@@ -193,7 +193,7 @@ pub enum Command {
 pub struct Model {
     /// `coastal`, `file.py:function`, `package.module:function`, or a program that `trace` saved
     pub model: String,
-    /// The model's inputs: .npz, NetCDF or Zarr
+    /// The model's inputs: .npz, NetCDF or Zarr, as a path or a URL
     pub inputs: PathBuf,
     /// The number of logical processes; a saved program knows its own
     #[arg(long, value_name = "N")]

@@ -2,7 +2,7 @@
 
 use crate::arguments::{Asking, JobArgs};
 use crate::clusters::{connect, repair, zones};
-use crate::output::{Destination, has_suffix, print, print_outcome};
+use crate::output::{Destination, is_local_npz, print, print_outcome};
 use crate::{calibrate, run};
 use ebbtide::files::npz;
 use ebbtide::{Client, JobId, Kind, Progress, Result, printable_line};
@@ -59,7 +59,7 @@ pub fn result(
                 .into(),
         ));
     }
-    if let Some(inputs) = inputs.filter(|inputs| has_suffix(inputs, "npz")) {
+    if let Some(inputs) = inputs.filter(|inputs| is_local_npz(inputs)) {
         check_inputs(inputs, &outcome)?;
     }
     if outcome.kind() == Kind::Calibration {

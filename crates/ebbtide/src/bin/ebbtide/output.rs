@@ -1,7 +1,7 @@
 //! What a command leaves behind: its file, and its answer on standard output.
 
 use crate::python;
-use ebbtide::files::{Output, Reservation, is_vacant, is_zarr_store};
+use ebbtide::files::{Output, Reservation, is_url, is_vacant, is_zarr_store};
 use ebbtide::{Error, OnDisk, Outcome, Result, Unloaded, printable};
 use serde_json::{Value, json};
 use std::fmt::Display;
@@ -30,6 +30,11 @@ pub fn has_suffix(path: &Path, suffix: &str) -> bool {
     path.extension().is_some_and(|found| found == suffix)
 }
 
+/// Whether some inputs can be read without Python.
+pub fn is_local_npz(inputs: &Path) -> bool {
+    has_suffix(inputs, "npz") && !is_url(inputs)
+}
+
 /// Of a file, or of any part of a store.
 fn last_written(path: &Path) -> Option<SystemTime> {
     let parts = path.read_dir().into_iter().flatten().flatten();
@@ -51,6 +56,9 @@ impl<'a> Destination<'a> {
         let refuse = |why| Err(Error::Input(format!("cannot write {}: {why}", path.display())));
         if !["npz", "nc", "zarr"].iter().any(|suffix| has_suffix(path, suffix)) {
             return refuse("its name must end in .npz, .nc or .zarr");
+        }
+        if is_url(path) {
+            return refuse("only inputs may be a URL");
         }
         if path.is_dir() && !(has_suffix(path, "zarr") && is_zarr_store(path)) {
             return refuse("a folder is in the way");
@@ -74,7 +82,7 @@ impl<'a> Destination<'a> {
 
     pub fn save(self, outcome: &Outcome) -> Result<()> {
         // An `.npz` of inputs has no coordinates to pass on, so no Python is needed.
-        let is_plain = |inputs| has_suffix(inputs, "npz") && has_suffix(self.path, "npz");
+        let is_plain = |inputs| is_local_npz(inputs) && has_suffix(self.path, "npz");
         if self.inputs.is_none_or(is_plain) {
             drop(self.reservation);
             return outcome.save_npz(self.path, self.inputs);

@@ -1,7 +1,7 @@
 //! `ebbtide jvp`, `vjp`, `gauss-newton` and `hvp`.
 
 use crate::arguments::JobArgs;
-use crate::output::{Destination, has_suffix, print_outcome};
+use crate::output::{Destination, has_suffix, is_local_npz, print_outcome};
 use crate::{python, run};
 use ebbtide::files::npz;
 use ebbtide::{Error, Linearization, Problem, Product, Result, Tensors};
@@ -77,7 +77,7 @@ fn read_vector(
     problem: &Problem,
     inputs: &Path,
 ) -> Result<Tensors> {
-    if has_suffix(path, "npz") && has_suffix(inputs, "npz") {
+    if has_suffix(path, "npz") && is_local_npz(inputs) {
         let archive = npz::Archive::open(path)?;
         let names = archive.names()?;
         let names = names.iter().map(String::as_str).filter(|&name| name != "provenance");

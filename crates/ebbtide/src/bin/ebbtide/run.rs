@@ -1,10 +1,10 @@
 //! The commands that take a model and its inputs.
 
 use crate::arguments::{JobArgs, Model};
-use crate::output::{Destination, has_suffix, print, print_outcome};
+use crate::output::{Destination, has_suffix, is_local_npz, print, print_outcome};
 use crate::streams::Listing;
 use crate::{clusters, python};
-use ebbtide::files::{Output, Reservation};
+use ebbtide::files::{Output, Reservation, is_url};
 use ebbtide::{Client, Error, Options, Outcome, Problem, Result, Watch};
 use serde_json::json;
 use std::num::NonZeroUsize;
@@ -157,7 +157,9 @@ pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
 fn as_traced(model: &Model, wrt: &[String]) -> Result<Problem> {
     require_ranks(model)?;
     let Model { model, inputs, ranks, plain_ranks, .. } = model;
-    inputs.metadata().map_err(Error::io("read", inputs))?;
+    if !is_url(inputs) {
+        inputs.metadata().map_err(Error::io("read", inputs))?;
+    }
     let (path, asked) = (Path::new(model), ranks.map(usize::from));
     let ranks = if is_saved_program(model) {
         let program = ebbtide::load_program(path)?;
@@ -170,7 +172,7 @@ fn as_traced(model: &Model, wrt: &[String]) -> Result<Problem> {
         if *plain_ranks && program.is_on_blocks() {
             return Err(Error::Input(format!("{model} was traced without --plain-ranks")));
         }
-        if has_suffix(inputs, "npz") {
+        if is_local_npz(inputs) {
             return Problem::from_npz_for(program, inputs, wrt);
         }
         traced
