@@ -12,6 +12,9 @@ use std::time::Duration;
 const WORTHWHILE: f64 = 1.03;
 /// A job keeps the number that it had unless that is this slow, since another moves all its ranks.
 const WORTH_A_PLAN: f64 = 1.07;
+/// A job that would take all of so many machines, for so long, leaves one spare unless that makes it
+/// this slow. A loss then changes no plan. See `journal/restarts.md`.
+const SPARE: (usize, f64, f64) = (8, 20.0, 1.05);
 /// Machines below this speed are taken last. A finer order would change with every job, and each
 /// new machine must fetch its inputs.
 const SLOW: f64 = 0.8;
@@ -111,6 +114,7 @@ pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Plac
         false => warm().or_else(tightest).or_else(|| fewest_with(size.cores, most)).or_else(halved),
     }?;
 
+    let chosen = if is_starved(job) { chosen } else { in_old_seats(&job.seated, chosen) };
     let cores = deal(size.cores as u64, chosen.iter().map(|(_, free)| free.cores as u64));
     let all_cores: u64 = cores.iter().sum();
     let seat = |(&(member, free), &cores): (&(&Member, Capacity), &u64)| {
@@ -131,6 +135,25 @@ pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Plac
             .for_each(|(s, (_, free))| s.share.memory_bytes = free.memory_bytes);
     }
     Some(Placing { seats, is_shrunk: size.is_shrunk })
+}
+
+/// Those that come in place of others take their seats, whatever their processors, if they have as
+/// many cores. So the blocks that remain keep their plan, and all that they have stored.
+fn in_old_seats<'a>(
+    seated: &[Boot],
+    chosen: Vec<(&'a Member, Capacity)>,
+) -> Vec<(&'a Member, Capacity)> {
+    if seated.len() != chosen.len() || chosen.iter().any(|it| it.1.cores != chosen[0].1.cores) {
+        return chosen;
+    }
+    let (old, by_boot) =
+        (BTreeSet::from_iter(seated), BTreeMap::from_iter(chosen.iter().map(|it| (it.0.boot, it))));
+    let mut newcomers = chosen.iter().filter(|(member, _)| !old.contains(&member.boot));
+    seated
+        .iter()
+        .filter_map(|boot| by_boot.get(boot).copied().or_else(|| newcomers.next()))
+        .copied()
+        .collect()
 }
 
 pub fn cores(job: &Job, offers: &[Offer], allowed: usize) -> usize {
@@ -215,8 +238,9 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
     let enough = || fewest(&idle, |machines| (ranks, wish(machines).unwrap_or(0)));
     let most = spec.layout.machines.or_else(enough).unwrap_or(idle.len()).min(idle.len());
     let round_trip = usual_round_trip(offers.iter().filter_map(|(offer, _)| offer.round_trip));
-    let most =
-        round_trip.and_then(|time| worthwhile(job, &offers[..most], time, wish)).unwrap_or(most);
+    let most = round_trip
+        .and_then(|time| worthwhile(job, &offers[..most], offers.len(), time, wish))
+        .unwrap_or(most);
     let most = if is_starved(job) { machines_for_memory(job, &idle, most) } else { most };
     let (most_cores, most_bytes) = total(&idle[..most]);
     // Threads beyond the ranks share their large operations. That is less efficient, so it is only
@@ -303,10 +327,11 @@ pub fn usual_round_trip(trips: impl Iterator<Item = Duration>) -> Option<Duratio
     trips.get(trips.len() / 4).copied()
 }
 
-/// How many of the machines shorten the job, if that is to be chosen and can be foreseen.
+/// How many of the machines, which are the best of `all`, shorten the job, if that is to be chosen and can be foreseen.
 fn worthwhile(
     Job { spec, seated, .. }: &Job,
     machines: &[(&Offer, Capacity)],
+    all: usize,
     round_trip: Duration,
     wish: impl Fn(usize) -> Option<u64>,
 ) -> Option<usize> {
@@ -323,8 +348,12 @@ fn worthwhile(
     let least = waits.iter().map(|&(_, wait)| wait).fold(f64::INFINITY, f64::min);
     let as_before =
         waits.iter().find(|&&(count, wait)| count == seated.len() && wait <= WORTH_A_PLAN * least);
+    let (many, long_s, dearest) = SPARE;
+    let with_a_spare = |&&(count, wait): &&(usize, f64)| {
+        count + 1 == all && all >= many && (long_s..=dearest * least).contains(&wait)
+    };
     as_before
-        .or_else(|| waits.iter().find(|(_, wait)| *wait <= WORTHWHILE * least))
+        .or_else(|| waits.iter().find(|it| it.1 <= WORTHWHILE * least || with_a_spare(it)))
         .map(|&(count, _)| count)
 }
 

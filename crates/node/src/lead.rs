@@ -5,6 +5,7 @@
 mod absences;
 mod balance;
 mod checkpoints;
+mod estates;
 mod inputs;
 mod links;
 mod memory;
@@ -19,6 +20,7 @@ mod stragglers;
 mod tasks;
 mod view;
 
+pub use estates::{Estate, Estates};
 pub use memory::is_refusal;
 pub use preparation::Deals;
 pub use speeds::Rating;
@@ -166,26 +168,23 @@ impl Lead {
         let compute = async {
             let (ready, resume) = futures::try_join!(self.prepare_in_time(), self.manifests())?;
             let ready = self.deal_at_start(ready).await?;
+            self.worker_group.stopwatch.note("planned");
             self.allocation
                 .spec
                 .check_shaping(&ready.compiled.shaped_by)
                 .map_err(EpochError::Fatal)?;
             self.check_room(ready.compiled.result_bytes).await?;
             self.charge_for(ready.compiled.most_result_bytes).await;
-            futures::join!(self.start(&ready, resume), self.give_back_memory(&ready.planned)).0?;
-            let mut seat_statuses = self.seat_statuses.subscribe();
             tokio::select! {
                 biased;
-                _ = seat_statuses.wait_for(|all| all.iter().all(|seat_status| seat_status.done)) => {}
-                failure = self.keep_checkpoints(&ready) => return Err(failure),
-                failure = self.find_endless_step() => return Err(failure),
-                failure = self.prime_standby(&ready) => return Err(failure),
+                ran = self.run_ranks(&ready, resume) => ran?,
+                never = self.prime_standby(&ready) => match never {},
             }
             self.tell(|status| status.stage = Stage::Saving);
             self.result_bytes.store(ready.compiled.result_bytes, Relaxed);
             let shares = self.ask_all::<Vec<Bytes>>(|_| Task::Collect);
             let (shares, ()) = futures::try_join!(shares, self.rate_at_end(&ready.planned))?;
-            Ok((self.merge(&ready, shares.concat()).await?, ready))
+            Ok::<_, EpochError>((self.merge(&ready, shares.concat()).await?, ready))
         };
         let ((result, misfit), ready) = tokio::select! {
             biased;
@@ -200,6 +199,17 @@ impl Lead {
             saved = self.save(result) => saved?,
         };
         Ok(Report::Saved { result, steps: ready.planned.steps, misfit, spent: self.spent() })
+    }
+
+    async fn run_ranks(&self, ready: &PreparedJob, resume: &Manifests) -> Result<(), EpochError> {
+        futures::join!(self.start(ready, resume), self.give_back_memory(&ready.planned)).0?;
+        let mut seat_statuses = self.seat_statuses.subscribe();
+        tokio::select! {
+            biased;
+            _ = seat_statuses.wait_for(|all| all.iter().all(|seat_status| seat_status.done)) => Ok(()),
+            failure = self.keep_checkpoints(ready) => Err(failure),
+            failure = self.find_endless_step() => Err(failure),
+        }
     }
 
     /// Has the owners' quotas count the rows that the job will record, before it runs.
@@ -467,6 +477,10 @@ impl Lead {
             change(status);
         }
     }
+}
+
+fn have_begun(all: &[SeatStatus]) -> bool {
+    slowest(all.iter().filter_map(|it| it.progress)).is_some_and(|at| at.fraction > 0.0)
 }
 
 pub fn host_of(address: &str) -> &str {

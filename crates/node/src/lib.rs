@@ -36,6 +36,7 @@ mod screening;
 mod searches;
 mod service;
 mod spool;
+mod stopwatch;
 mod tree;
 mod unlisted;
 mod upkeep;
@@ -106,6 +107,7 @@ pub struct Node {
     /// Those on the shelf, as last seen. The very first heartbeat tells of them.
     transcripts: Mutex<Vec<(Group, Stamp)>>,
     deals: lead::Deals,
+    estates: lead::Estates,
     screening: screening::Screening,
     rating: lead::Rating,
     inputs: inputs::Files,
@@ -213,6 +215,7 @@ impl Node {
                 leaving: watch::Sender::new(false),
                 store_status: Mutex::default(),
                 deals: Default::default(),
+                estates: Default::default(),
                 screening: Default::default(),
                 rating: Default::default(),
                 inputs: Default::default(),

@@ -5,6 +5,8 @@ use super::caches::Ending;
 use super::checkpoints::{Capture, Capturing, Manifests, Stored};
 use super::epoch_error::EpochError;
 use super::inputs::{Delivery, FetchError, InputCopy};
+use super::lead::Estate;
+use super::stopwatch::Stopwatch;
 use super::tree::PackedBranch;
 use super::worker_process::WorkerProcess;
 use crate::{ScratchFile, Unnamed};
@@ -16,7 +18,7 @@ use ebbtide_protocol::orders::{Arrays, Assignment, Deal, Event, Order, Portion, 
 use ebbtide_protocol::timeouts::{LINK_CAUSE_AWAITED, NEWS_PATIENCE, REPORT_INTERVAL};
 use ebbtide_protocol::{Error, Result, Vectors, wire};
 use ebbtide_store::Hash;
-use futures::future::{join_all, try_join_all};
+use futures::future::{FutureExt, join_all, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -41,6 +43,8 @@ pub enum Task {
     Relay(PackedBranch),
     /// Gives the [`Deal`] with this key, if the node has it.
     Recall(Hash),
+    /// Gives the [`Estate`] with this key, if the node has it.
+    Inherit(Hash),
     /// Gives the speed at which the node was last rated.
     Speed,
     /// Gives the bytes that are left for the next such task.
@@ -55,6 +59,8 @@ pub enum Task {
     Run,
     /// Keeps a deal for a later `Recall`.
     Retain(Hash, Deal),
+    /// Keeps an estate for a later `Inherit`.
+    Bequeath(Hash, Estate),
     /// Gives the earliest boundary that all the workers can still capture, if any.
     Propose,
     /// Gives the same, and holds no rank up.
@@ -127,12 +133,13 @@ pub struct WorkerGroup {
     start: Mutex<Option<Box<Start>>>,
     configs: Mutex<BTreeMap<Vectors, RunConfig>>,
     /// Set when they do.
-    stored: Arc<OnceLock<Stored>>,
+    stored: OnceLock<Stored>,
     /// Each worker's `host:port`, from then on too.
     pub peers: OnceLock<Vec<String>>,
     pub handles: tokio::sync::Mutex<Vec<WorkerHandle>>,
     pub capturing: watch::Sender<Capturing>,
     state: watch::Sender<State>,
+    pub stopwatch: Stopwatch,
 }
 
 /// A worker whose pulses, end and failure go to the group's [`State`].
@@ -200,11 +207,12 @@ impl WorkerGroup {
             count: OnceLock::new(),
             start: Mutex::default(),
             configs: Mutex::default(),
-            stored: Arc::default(),
+            stored: OnceLock::new(),
             peers: OnceLock::new(),
             handles: Default::default(),
             capturing: watch::Sender::new(Ok(None)),
             state: watch::Sender::default(),
+            stopwatch: Stopwatch::default(),
         }
     }
 
@@ -220,6 +228,11 @@ impl WorkerGroup {
             }
             Task::Report { done, leaving } => wire::encode(&self.report(node, done, leaving).await),
             Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.deals.recall(key))),
+            Task::Inherit(key) => wire::encode(&Ok::<_, EpochError>(node.estates.recall(key))),
+            Task::Bequeath(key, estate) => {
+                node.estates.retain(key, estate, self.was_cut_short());
+                wire::encode(&Ok::<_, EpochError>(()))
+            }
             Task::Speed => wire::encode(&Ok::<_, EpochError>(node.rating.speed())),
             Task::Rate(speed) => {
                 speed.inspect(|&speed| node.rating.set(speed));
@@ -333,6 +346,7 @@ impl WorkerGroup {
         let fetches = stream::iter(fetches.collect::<Vec<_>>()).buffer_unordered(BLOBS_AT_ONCE);
         let membership = node.membership();
         let left = fetches.try_collect::<Vec<u64>>().await;
+        self.stopwatch.note_again("inputs");
         left.map(|each| each.iter().sum()).map_err(|error| match error {
             FetchError::Scratch(Error::Unavailable(why)) => {
                 EpochError::setback(Cause::Blame { by: node.me.boot, on: node.me.boot }, why)
@@ -341,7 +355,7 @@ impl WorkerGroup {
         })
     }
 
-    async fn spawn(&self, node: &Node, count: usize) -> Result<Vec<u16>, EpochError> {
+    async fn spawn(self: &Arc<Self>, node: &Node, count: usize) -> Result<Vec<u16>, EpochError> {
         let mut handles = self.handles.lock().await;
         self.state.send_modify(|state| {
             (state.is_spawned, state.pulses) = (true, vec![Pulse::default(); count]);
@@ -350,12 +364,15 @@ impl WorkerGroup {
             let process = WorkerProcess::start(&*node.host, Order::Listen(index))?;
             let (answer, answers) = mpsc::channel(1);
             handles.push(WorkerHandle { orders: process.0.orders.clone(), answers });
-            let follow = follow(process, index, self.state.clone(), self.stored.clone(), answer);
+            let follow = follow(process, index, self.clone(), answer);
             tokio::spawn(self.dismissed.clone().run_until_cancelled_owned(follow));
         }
         try_join_all(handles.iter_mut().map(|handle| async {
             match handle.answer().await {
-                Event::Listening(port) => Ok(port),
+                Event::Listening(port) => {
+                    self.stopwatch.note_again("spawned");
+                    Ok(port)
+                }
                 _ => Err(EpochError::out_of_turn()),
             }
         }))
@@ -367,6 +384,7 @@ impl WorkerGroup {
         let Start { vectors, portions, resume, writers } = *start;
         let config = std::mem::take(&mut *self.configs.lock().unwrap()).remove(&vectors);
         let config = config.ok_or_else(EpochError::out_of_turn)?;
+        self.stopwatch.note("run");
         self.peers.get_or_init(|| config.peers.clone());
         self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume));
         let handles = self.handles.lock().await;
@@ -387,6 +405,26 @@ impl WorkerGroup {
             handle.order(Order::Run(Box::new(assignment)));
         }
         Ok(())
+    }
+
+    /// Returns when the epoch has ended.
+    pub fn was_cut_short(&self) -> impl Future<Output = bool> + use<> {
+        self.ending().map(|ending| !matches!(ending, Ending::Done))
+    }
+
+    /// Notes how far a worker that resumes has come, and logs that once it has gained a step.
+    fn time_resumption(&self, before: Progress, now: Progress) {
+        let steps = |at: Progress| at.forward_steps + at.reversed_steps;
+        if steps(now) == 0 || !self.stored.get().is_some_and(Stored::has_any) {
+            return;
+        }
+        self.stopwatch.note("loaded");
+        if steps(before) > 0 && now.recomputed_steps > before.recomputed_steps {
+            self.stopwatch.note("repeating");
+        }
+        if steps(before) > 0 && steps(now) > steps(before) && self.stopwatch.note("stepping") {
+            tracing::info!(event = "resumed", epoch = self.epoch, phases = self.stopwatch.phases());
+        }
     }
 
     fn ending(&self) -> impl Future<Output = Ending> + use<> {
@@ -419,11 +457,10 @@ impl WorkerHandle {
 async fn follow(
     mut process: WorkerProcess,
     index: usize,
-    state: watch::Sender<State>,
-    stored: Arc<OnceLock<Stored>>,
+    group: Arc<WorkerGroup>,
     answers: mpsc::Sender<Event>,
 ) {
-    let (orders, mut reads) = (process.0.orders.clone(), JoinSet::new());
+    let (orders, mut reads, state) = (process.0.orders.clone(), JoinSet::new(), &group.state);
     let failure = loop {
         let event = tokio::select! {
             biased;
@@ -433,15 +470,18 @@ async fn follow(
         match event {
             Ok(Event::Pulse(pulse)) => {
                 state.send_if_modified(|state| {
+                    group.time_resumption(state.pulses[index].progress, pulse.progress);
                     state.pulses[index] = pulse;
                     false
                 });
             }
             Ok(Event::Need(need)) => {
-                let (stored, orders) = (stored.clone(), orders.clone());
+                let (group, orders) = (group.clone(), orders.clone());
                 reads.spawn(async move {
-                    let bytes =
-                        stored.get().ok_or_else(EpochError::out_of_turn)?.read(need).await?;
+                    let stored = group.stored.get().ok_or_else(EpochError::out_of_turn)?;
+                    group.stopwatch.note("set_up");
+                    let bytes = stored.read(need).await?;
+                    group.stopwatch.note_again(stored.phase_of(need));
                     _ = orders.send(Order::Supply(need, bytes));
                     Ok(())
                 });

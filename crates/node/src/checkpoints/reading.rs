@@ -31,6 +31,19 @@ impl Stored {
         Self { node, manifests, room: Semaphore::new(BLOBS_AT_ONCE), ahead: Mutex::default() }
     }
 
+    pub fn has_any(&self) -> bool {
+        !self.manifests.is_empty()
+    }
+
+    /// What a log calls the reading of this piece.
+    pub fn phase_of(&self, need: Need) -> &'static str {
+        match need.part {
+            Part::Fixed => "fixed",
+            _ if self.manifests.keys().next_back() == Some(&need.boundary) => "checkpoint",
+            _ => "anchor",
+        }
+    }
+
     pub async fn read(&self, need: Need) -> Result<Bytes, EpochError> {
         let node = self.node.upgrade().ok_or_else(EpochError::out_of_turn)?;
         let manifest = self.manifests.get(&need.boundary).ok_or_else(EpochError::out_of_turn)?;

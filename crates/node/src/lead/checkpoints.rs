@@ -6,7 +6,7 @@ use super::preparation::PreparedJob;
 use super::stragglers::Move;
 use crate::checkpoints::{Capture, Captured, Manifest, Manifests, Pieces, latest};
 use crate::epoch_error::EpochError;
-use crate::worker_group::{SeatStatus, Task, slowest};
+use crate::worker_group::Task;
 use ebbtide_contract::{Anchors, Area, Boundary};
 use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
@@ -61,6 +61,7 @@ impl Lead {
         });
         let reads = join_all(reads.collect::<Vec<_>>());
         let manifests = self.manifests.get_or_init(|| reads.map(Manifests::from_iter)).await;
+        self.worker_group.stopwatch.note("manifests");
         if manifests.values().flatten().any(|manifest| manifest.build != self.node.host().build()) {
             let reason = "another version of Ebbtide took its checkpoints, so it starts again";
             return Err(EpochError::setback(Cause::Upgrade, reason));
@@ -88,12 +89,8 @@ impl Lead {
             };
             let rest = rest.max(least);
             let due = async {
-                let has_begun = |all: &Vec<SeatStatus>| {
-                    let progress = slowest(all.iter().filter_map(|it| it.progress));
-                    progress.is_some_and(|at| at.fraction > 0.0)
-                };
                 if self.has_own_disks() {
-                    _ = seat_statuses.wait_for(has_begun).await;
+                    _ = seat_statuses.wait_for(|all| super::have_begun(all)).await;
                     return sleep(rest).await;
                 }
                 // On one disk, the workers know best what a checkpoint costs.
@@ -198,8 +195,16 @@ impl Lead {
         };
         captured.sort_by_key(|worker_group| worker_group.took);
         let (stored, anchors) = (captured[captured.len() / 2].took, self.anchors(ready, &captured));
-        let workers = &ready.planned.workers;
+        let pieces = captured.iter().flat_map(|it| it.written.pieces());
+        let (workers, bytes) = (&ready.planned.workers, pieces.map(|it| it.len).sum::<u64>());
         let committed = self.commit(workers, capture, spent, captured, anchors, fixed).await;
+        tracing::info!(
+            event = "checkpoint_taken",
+            job = %self.allocation.job,
+            total_s = began.elapsed().as_secs_f64(),
+            storing_s = stored.as_secs_f64(),
+            bytes
+        );
         let (ended, from) = (Instant::now(), from.map(|from| place.unwrap_or(from)));
         let is_measured = from.is_some_and(|from| !from.is_reverse());
         let to = if is_measured { self.locate().await?.or(from) } else { from };

@@ -1,6 +1,6 @@
 //! Getting a job ready for an epoch's machines.
 
-use super::Lead;
+use super::{Estate, Lead};
 use crate::epoch_error::EpochError;
 use crate::worker_group::Task;
 use bytes::Bytes;
@@ -11,7 +11,9 @@ use ebbtide_protocol::timeouts::{PREPARING_PATIENCE, STANDBY_AFTER};
 use ebbtide_protocol::{Laps, Vectors, wire};
 use ebbtide_store::Hash;
 use futures::future::{FutureExt, try_join_all};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
@@ -72,7 +74,7 @@ impl Lead {
 
     /// Whether its plain adjoint has given up. A checkpoint clears the causes, and says so in their
     /// place. If both are lost, the plain adjoint gives up again.
-    async fn needs_care(&self) -> Result<bool, EpochError> {
+    pub async fn needs_care(&self) -> Result<bool, EpochError> {
         let is_careful = self.manifests().await?.values().flatten().any(|it| it.is_careful());
         Ok(is_careful || self.allocation.count(Cause::Outgrown) > 0)
     }
@@ -85,6 +87,20 @@ impl Lead {
         let Allocation { spec, blobs, seats, .. } = &self.allocation;
         let program = blobs[blobs.len() - 1];
         let mut entries = self.node.entries(spec, program);
+        let widths = BTreeSet::from_iter(seats.iter().map(|seat| seat.share.vectors));
+        if let Some(Estate { compiled, mut kernels, planned, .. }) = self.inherit().await? {
+            entries.is_careful = self.needs_care().await?;
+            self.is_careful.store(entries.is_careful, Relaxed);
+            for vectors in widths {
+                if let Entry::Vacant(place) = kernels.entry(vectors) {
+                    place.insert(entries.kernels(&compiled, vectors).await?);
+                }
+            }
+            self.recall_speeds().await?;
+            self.worker_group.stopwatch.note("inherited");
+            lap("fetching the compiled job");
+            return Ok(PreparedJob { compiled, kernels, planned, laps });
+        }
         let ((mut compiled, mut keeping), earlier, is_careful, ()) = futures::try_join!(
             entries.compiled(),
             self.earlier_deal(),
@@ -101,9 +117,8 @@ impl Lead {
         } else {
             "differentiating and fusing"
         });
-        let widths = seats.iter().map(|seat| seat.share.vectors);
         let build = |vectors| entries.kernels(&compiled, vectors).map(move |k| Ok((vectors, k?)));
-        let kernels = try_join_all(BTreeSet::from_iter(widths).into_iter().map(build));
+        let kernels = try_join_all(widths.into_iter().map(build));
         // A refusal ends the wait for the kernels, and says more than their failure would.
         let planned = async {
             let shuns_slow = self.allocation.count(Cause::Redealt) > 0;
@@ -164,9 +179,10 @@ impl Lead {
     }
 
     /// Tells a second node the deal, so that the loss of this one moves no other ranks.
-    /// Never returns: if that node fails, its reports tell.
-    pub async fn prime_standby(&self, ready: &PreparedJob) -> EpochError {
-        if self.allocation.seats.len() > 1 {
+    /// If that node fails, its reports tell.
+    pub async fn prime_standby(&self, ready: &PreparedJob) -> Infallible {
+        self.bequeath(ready).await;
+        if self.allocation.seats.len() > 1 && ready.planned.dealer.is_some() {
             tokio::time::sleep(STANDBY_AFTER).await;
             let deal = ready.planned.deal(&self.room().seats);
             _ = self.ask::<()>(1, Task::Retain(self.deal_key(), deal)).await;

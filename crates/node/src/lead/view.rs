@@ -1,6 +1,6 @@
 //! All that a lead may know and use of its own node.
 
-use super::Deals;
+use super::{Deals, Estates};
 use crate::compiled::Entries;
 use crate::epoch_error::{EpochError, MembershipSnapshot};
 use crate::tree::{Branch, SeatError};
@@ -37,6 +37,10 @@ impl NodeView {
 
     pub fn deals(&self) -> &Deals {
         &self.0.deals
+    }
+
+    pub fn estates(&self) -> &Estates {
+        &self.0.estates
     }
 
     pub fn slack(&self) -> u32 {
