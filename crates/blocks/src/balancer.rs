@@ -28,9 +28,12 @@ const CRAWLING: f64 = 2.5;
 const STALL_S: f64 = 0.1;
 const HARMLESS_THEFT: f64 = 0.07;
 /// The part of those waits that is left in reverse, where repeats fill them.
-const REVERSE_STALLS: f64 = 0.5;
+const REVERSE_STALLS: f64 = 0.2;
 /// The work after which a theft that has ended counts for little.
 const THEFT_MEMORY_S: f64 = 5.0;
+/// The part of a machine's lead or lag in the first pass that is gone in reverse, and the most of it.
+const PASSING: f64 = 0.4;
+const MOST_PASSING: f64 = 0.1;
 
 /// What a block has done in the loops of one round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -48,7 +51,8 @@ pub struct Effort {
 
 /// What new cuts would be for.
 pub enum Prospect {
-    FirstPass,
+    /// And whether the reverse pass will retrace them, for their log.
+    FirstPass(bool),
     /// The repeats of the steps that come next, and whether those have a log.
     Repeats(Range<u64>, bool),
 }
@@ -66,6 +70,19 @@ impl Weather {
     fn stall_s(&self, blocks: impl Iterator<Item = usize>) -> f64 {
         let harm = |block: usize| (self.thefts[block] - HARMLESS_THEFT).max(0.0);
         STALL_S * blocks.map(|block| harm(block).powi(2)).sum::<f64>().sqrt()
+    }
+
+    /// For cuts that serve both passes. Differences that are common among the machines are partly
+    /// their hosts' load, which will have changed by then.
+    fn foreseen(mut self) -> Self {
+        let usual = median(&self.paces);
+        let lag = |pace: f64| (pace / usual).ln();
+        let spread = median(&Vec::from_iter(self.paces.iter().map(|&pace| lag(pace).abs())));
+        let most = MOST_PASSING.min(2.0 * spread);
+        for pace in &mut self.paces {
+            *pace /= (PASSING * lag(*pace)).min(most).max(-most).exp();
+        }
+        self
     }
 }
 
@@ -109,8 +126,10 @@ impl Balancer {
             return None;
         }
         let Effort { steps, batches, .. } = self.window[0];
-        let seen = self.look(busiest_s);
-        let best = self.best(steps / batches);
+        let is_retraced = matches!(prospect, Prospect::FirstPass(true));
+        let [seen, lasting] = [self.look(busiest_s), self.lasting.clone()]
+            .map(|weather| if is_retraced { weather.foreseen() } else { weather });
+        let best = self.best(&lasting, steps / batches);
         let tried = std::mem::replace(&mut self.candidate, best.clone());
         // Its last decision is still on its way.
         if itinerary.newest() < self.named {
@@ -120,7 +139,7 @@ impl Balancer {
         let of_repeats =
             if matches!(prospect, Prospect::Repeats(_, false)) { 0.0 } else { WITHOUT_LOG };
         let (legs, has_log, stalled) = match prospect {
-            Prospect::FirstPass => (vec![[itinerary.newest(); 2]], false, batches),
+            Prospect::FirstPass(_) => (vec![[itinerary.newest(); 2]], false, batches),
             Prospect::Repeats(steps, has_log) => {
                 (itinerary.legs(steps).collect(), has_log, REVERSE_STALLS * batches)
             }
@@ -148,10 +167,10 @@ impl Balancer {
         let saved_s = (self.saved_s + gain(&tried?, &seen)).max(0.0);
         let pays = saved_s > MOVE_S.max(MOVE_BATCHES * busiest_s / batches);
         // Speeds that are back to what they were call for no move, whatever one would have saved.
-        let is_lasting = gain(&best, &self.lasting) > 0.0;
-        let limit = time(&best, &self.lasting, of_repeats);
+        let is_lasting = gain(&best, &lasting) > 0.0;
+        let limit = time(&best, &lasting, of_repeats);
         let ids = (0..=itinerary.newest().0).map(DivisionId);
-        let is_abandoned = |&id: &DivisionId| time(areas(id), &self.lasting, 0.0) > limit;
+        let is_abandoned = |&id: &DivisionId| time(areas(id), &lasting, 0.0) > limit;
         let abandoned = (pays && is_lasting).then(|| ids.filter(is_abandoned).collect());
         self.saved_s = if pays { 0.0 } else { saved_s };
         let decision = Decision { abandoned: abandoned?, areas: best };
@@ -161,8 +180,8 @@ impl Balancer {
 
     /// For batches of so many steps. It spares the worst machines, as far as that pays and the others
     /// have room for their cells.
-    fn best(&self, steps: f64) -> Option<Vec<Area>> {
-        let weather @ Weather { paces, thefts } = &self.lasting;
+    fn best(&self, weather: &Weather, steps: f64) -> Option<Vec<Area>> {
+        let Weather { paces, thefts } = weather;
         let crawl = CRAWLING * median(paces);
         let badness = |block: usize| if paces[block] > crawl { 1.0 } else { thefts[block] };
         let mut order = Vec::from_iter(0..paces.len());

@@ -101,7 +101,7 @@ impl Course {
                 let step = self.step?;
                 Prospect::Repeats(step.saturating_sub(FORESIGHT)..step, self.peers.keep.is_some())
             }
-            false => Prospect::FirstPass,
+            false => Prospect::FirstPass(self.peers.keep.is_some()),
         };
         self.balancer.as_mut()?.judge(efforts, &self.itinerary, prospect)
     }

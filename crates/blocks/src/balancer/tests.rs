@@ -45,7 +45,7 @@ fn run_robbed(
         let all: f64 = home.areas().iter().map(|area| slider.cost(area)).sum();
         excess = slider.time(areas, &paces) / all * paces.iter().map(|x| x.recip()).sum::<f64>();
         let efforts = Vec::from_iter((0..BLOCKS).map(effort));
-        if let Some(decision) = balancer.judge(&efforts, &itinerary, Prospect::FirstPass) {
+        if let Some(decision) = balancer.judge(&efforts, &itinerary, Prospect::FirstPass(false)) {
             itinerary.follow(decision, 8);
             let new = itinerary.division(itinerary.newest());
             assert_eq!(new.areas().iter().map(Area::cells).sum::<usize>(), frame.cells());
@@ -105,4 +105,36 @@ fn machines_that_are_robbed_get_no_cells_though_they_seem_quick() {
     // One machine of 32 is worth no more than the tolerance, so it waits for the next move.
     let lone = |block, round| if block == 9 && round < 20 { 0.3 } else { 0.0 };
     assert_eq!(empty(&lone), (1, vec![9]));
+}
+
+#[test]
+fn only_common_differences_are_taken_to_pass() {
+    let foreseen = |paces: &[f64]| {
+        let all = Weather { paces: paces.to_vec(), thefts: Vec::new() }.foreseen().paces;
+        Vec::from_iter(all.iter().map(|pace| (100.0 * pace).round() as u32))
+    };
+    assert_eq!(foreseen(&[1.0, 1.0, 2.0, 1.0]), [100, 100, 200, 100]);
+    assert_eq!(foreseen(&[0.8, 0.9, 1.0, 1.1, 3.0]), [87, 94, 100, 106, 271]);
+}
+
+#[test]
+fn the_log_is_left_only_for_a_heavy_robbery() {
+    let leaves = |theft: f64| {
+        let (frame, weights) = (coast(), [1.0; BLOCKS]);
+        let home = Division::new(&frame, &weights, 8).with_period(3).evened(&frame, &weights);
+        let home = home.with_leeway(&frame, 1.3, false);
+        let slider = Slider::new(&frame, home.clone());
+        let effort = |block: usize| {
+            let cells = 192.0 * slider.cost(&home.own(block));
+            let theft = if block % 11 == 0 { theft } else { 0.0 };
+            Effort { block, busy_s: 3e-8 * cells, cells, steps: 192.0, batches: 22.0, theft }
+        };
+        let efforts = Vec::from_iter((0..BLOCKS).map(effort));
+        let mut balancer = Balancer::new(Slider::new(&frame, home.clone()), BLOCKS);
+        let itinerary = Itinerary::new(home.clone());
+        (0..20).any(|_| {
+            balancer.judge(&efforts, &itinerary, Prospect::Repeats(0..400, true)).is_some()
+        })
+    };
+    assert_eq!([0.3, 0.6].map(leaves), [false, true]);
 }
