@@ -20,6 +20,7 @@ mod scheduler;
 mod shares;
 mod worker;
 
+pub use ebbtide_blocks::{MODE, ROBBED};
 pub use checkpoint::*;
 pub use comparison::Compared;
 pub use deployment::*;
