@@ -125,9 +125,6 @@ impl Balancer {
         if busiest_s < WINDOW_S {
             return None;
         }
-        if std::path::Path::new("/tmp/fixed").exists() {
-            return None;
-        }
         let Effort { steps, batches, .. } = self.window[0];
         let is_retraced = matches!(prospect, Prospect::FirstPass(true));
         let [seen, lasting] = [self.look(busiest_s), self.lasting.clone()]

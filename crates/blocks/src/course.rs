@@ -103,18 +103,6 @@ impl Course {
             }
             false => Prospect::FirstPass(self.peers.keep.is_some()),
         };
-        let decision = self.balancer.as_mut()?.judge(efforts, &self.itinerary, prospect);
-        if let Ok(mut file) = std::fs::OpenOptions::new().append(true).open("/tmp/efforts") {
-            use std::io::Write;
-            let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
-            let mut all = efforts.to_vec();
-            all.sort_by_key(|it| it.block);
-            let row = |it: &Effort| format!("[{:.0},{},{:.0}]", 1e5 * it.busy_s, it.cells, 100.0 * it.theft);
-            let areas = |areas: &[crate::Area]| format!("{:?}", Vec::from_iter(areas.iter().map(|it| [it.rows.start, it.rows.end, it.columns.start, it.columns.end])));
-            let id = self.step.map_or(DivisionId::HOME, |step| self.itinerary.forward(step)[1]);
-            let line = format!("[{now:.3},{},{},{},{},{},[{}],{},{}]\n", self.has_turned, self.step.unwrap_or(0), all[0].steps, all[0].batches, id.0, Vec::from_iter(all.iter().map(row)).join(","), areas(self.itinerary.division(id).areas()), decision.is_some());
-            _ = file.write_all(line.as_bytes());
-        }
-        decision
+        self.balancer.as_mut()?.judge(efforts, &self.itinerary, prospect)
     }
 }

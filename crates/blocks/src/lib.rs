@@ -55,7 +55,6 @@ mod threads;
 mod tiling;
 mod window;
 
-pub use threads::{MODE, ROBBED};
 pub use area::Area;
 pub use division::Division;
 pub use itinerary::{Decision, DivisionId};

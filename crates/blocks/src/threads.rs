@@ -13,11 +13,6 @@ use std::time::{Duration, Instant};
 
 /// That of the threads which run jobs, beside the caller.
 pub const THREAD_NAME: &str = "lanes";
-pub static ROBBED: AtomicU64 = AtomicU64::new(0);
-pub static MODE: AtomicU64 = AtomicU64::new(0);
-fn is_robbed(thread: usize) -> bool {
-    thread > 0 && ROBBED.load(Relaxed) >> (thread - 1) & 1 == 1
-}
 /// About as long as it takes to wake a thread.
 const SPIN: Duration = Duration::from_micros(40);
 
@@ -94,18 +89,7 @@ impl Shared {
     fn work(&self, thread: usize, post: Option<&dyn Post>) {
         let (mut state, mut has_spun, mut last) = (self.state.lock(), false, None);
         while state.fault.is_none() && !self.is_called_away(thread) {
-            if is_robbed(thread) {
-                self.pass_on(&state);
-                MutexGuard::unlocked(&mut state, || {
-                    while is_robbed(thread) {
-                        if MODE.load(Relaxed) == 3 {
-                            unsafe { std::arch::x86_64::_mm_lfence() };
-                        } else {
-                            std::thread::sleep(Duration::from_millis(5));
-                        }
-                    }
-                });
-            } else if let Some(job) = state.board.take(thread, last) {
+            if let Some(job) = state.board.take(thread, last) {
                 last = Some(job.rank()).filter(|rank| rank.0 != Urgency::Border).or(last);
                 self.pass_on(&state);
                 self.attend(&mut state, thread, job);
@@ -180,7 +164,7 @@ impl Shared {
                 self.pass_on(state);
             }
             let yields = self.signals.yielding.load(Relaxed) >> urgency as u8 & 1 == 1;
-            if yields || self.is_called_away(thread) || is_robbed(thread) {
+            if yields || self.is_called_away(thread) {
                 return;
             }
             limit = if until == limit { job.limit() } else { limit };

@@ -20,7 +20,6 @@ mod scheduler;
 mod shares;
 mod worker;
 
-pub use ebbtide_blocks::{MODE, ROBBED};
 pub use checkpoint::*;
 pub use comparison::Compared;
 pub use deployment::*;

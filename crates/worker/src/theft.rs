@@ -35,40 +35,9 @@ pub fn watch(threads: usize, report: impl Fn(f64) + Send + 'static) {
                         .spawn(move || occupy(core));
                 }
             }
-            if !is_seated && is_awake && seat_lanes(&cores) {
-                is_seated = true;
-                std::thread::spawn(rest);
-            }
+            is_seated = is_seated || is_awake && seat_lanes(&cores);
         }
     });
-}
-
-use ebbtide_runtime::{MODE, ROBBED};
-use std::sync::atomic::Ordering::Relaxed;
-fn rest() {
-    let (mut seen, mut last, mut until) = ([0u64; 8], [0.0f64; 8], [0.0f64; 8]);
-    loop {
-        std::thread::sleep(Duration::from_millis(8));
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
-        let slot = now as u64;
-        let mode = (slot * [1, 2, 3, 4][(slot / 5 % 4) as usize]) % 5;
-        let mode = std::fs::read_to_string("/tmp/mode").map_or(mode, |it| it.trim().parse().unwrap_or(0));
-        MODE.store(mode, Relaxed);
-        let Ok(stats) = KernelStats::current() else { return };
-        for core in 0..8 {
-            let ticks = stats.cpu_time[core].steal.unwrap_or(0);
-            let new = ticks - std::mem::replace(&mut seen[core], ticks);
-            if new > 0 {
-                let is_robbed = new > 1 || now - last[core] < 0.045;
-                last[core] = now;
-                if is_robbed && (until[core] > now || until.iter().filter(|&&it| it > now).count() < 3) {
-                    until[core] = now + if mode == 4 { 0.005 } else { 0.035 };
-                }
-            }
-        }
-        let mask = (0..8).filter(|&core| mode > 0 && until[core] > now).map(|core| 1u64 << core).sum();
-        ROBBED.store(mask, Relaxed);
-    }
 }
 
 fn look() -> Option<f64> {
@@ -103,9 +72,6 @@ fn occupy(core: usize) {
     };
     if is_lowest && pin(None, core) {
         loop {
-            if ROBBED.load(Relaxed) >> core & 1 == 1 && MODE.load(Relaxed) % 2 == 0 {
-                std::thread::sleep(Duration::from_millis(5));
-            }
             // A host takes `pause` for a wish to give way. This too leaves the sibling its units.
             // SAFETY: every x86-64 processor has it.
             unsafe { std::arch::x86_64::_mm_lfence() };
