@@ -126,7 +126,7 @@ fn the_log_is_left_only_for_a_heavy_robbery() {
         let slider = Slider::new(&frame, home.clone());
         let effort = |block: usize| {
             let cells = 192.0 * slider.cost(&home.own(block));
-            let theft = if block % 11 == 0 { theft } else { 0.0 };
+            let theft = if block.is_multiple_of(11) { theft } else { 0.0 };
             Effort { block, busy_s: 3e-8 * cells, cells, steps: 192.0, batches: 22.0, theft }
         };
         let efforts = Vec::from_iter((0..BLOCKS).map(effort));
