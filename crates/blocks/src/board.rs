@@ -7,6 +7,7 @@ use crate::halos::Exchange;
 use crate::lane::Lane;
 use crate::moves::Staying;
 use crate::order::{END, Progress, Wait};
+use crate::parcels::Parcel;
 use crate::post::Label;
 use crate::rings::Rack;
 use crate::shelf::Chore;
@@ -23,6 +24,8 @@ pub enum Errand {
     Keep(Arc<Exchange>, Urgency),
     /// Taking rows of a snapshot to or from disk.
     Chore(Chore, Urgency),
+    /// Taking cells of a snapshot to or from the partner. It has its message, once that has come.
+    Parcel(Parcel, Urgency, Option<Vec<u8>>),
     /// Taking cells that stay with the block to another division's buffers.
     Copy(Staying),
 }
@@ -56,6 +59,7 @@ impl Job {
             Errand::Lane(_) => Urgency::Forward,
             Errand::Patch(..) | Errand::Copy(_) => Urgency::Border,
             Errand::Keep(_, urgency) | Errand::Chore(_, urgency) => *urgency,
+            Errand::Parcel(_, urgency, _) => *urgency,
         };
         (urgency, self.progress.number)
     }
@@ -70,7 +74,7 @@ impl Job {
     fn worthwhile(&self) -> i32 {
         match &self.errand {
             Errand::Lane(lane) => self.end.min(self.turn + lane.sweep.tiling.grain),
-            Errand::Patch(..) | Errand::Keep(..) | Errand::Chore(..) | Errand::Copy(_) => self.end,
+            _ => self.end,
         }
     }
 
@@ -221,9 +225,12 @@ impl Board {
             let (other, row) = (wait.on.number, limit + wait.lag);
             return self.slot(other).sleepers.push((row, number));
         }
-        if let Errand::Patch(exchange, patch, message) = &mut job.errand
-            && let Some(label) = exchange.awaited(*patch)
-        {
+        let awaited = match &mut job.errand {
+            Errand::Patch(exchange, patch, message) => exchange.awaited(*patch).zip(Some(message)),
+            Errand::Parcel(parcel, _, message) => parcel.awaited().zip(Some(message)),
+            _ => None,
+        };
+        if let Some((label, message)) = awaited {
             *message = self.mail.remove(&label);
             if message.is_none() {
                 self.expected.insert(label, number);

@@ -42,8 +42,13 @@ unsafe impl Send for Need {}
 unsafe impl Sync for Need {}
 
 impl Need {
+    /// By any block.
     pub fn is_fetched(&self) -> bool {
-        matches!(self.way, Way::Fetched(_))
+        !matches!(&self.way, Way::Held(_, lacking) if lacking.is_empty())
+    }
+
+    fn is_fetched_by(&self, block: usize) -> bool {
+        !matches!(&self.way, Way::Held(_, lacking) if !lacking.contains(&block))
     }
 
     fn lacks(&self, patch: &Patch) -> bool {
@@ -98,7 +103,7 @@ impl Exchange {
     }
 
     pub fn is_offline(&self) -> bool {
-        !self.needs.iter().any(Need::is_fetched)
+        !self.needs.iter().any(|need| need.is_fetched_by(self.borders.peers.block))
     }
 
     pub fn is_reverse(&self) -> bool {
@@ -106,7 +111,13 @@ impl Exchange {
     }
 
     pub fn crosses(&self, patch: &Patch) -> bool {
-        self.needs.iter().any(|need| need.is_fetched() && need.lacks(patch))
+        self.fetched(patch).any(|need| need.lacks(patch))
+    }
+
+    /// The needs that a patch's receiver does not have on its disk.
+    fn fetched(&self, patch: &Patch) -> impl Iterator<Item = &Need> {
+        let receiver = if patch.is_sent { patch.peer } else { self.borders.peers.block };
+        self.needs.iter().filter(move |need| need.is_fetched_by(receiver))
     }
 
     pub fn has_work(&self, patch: &Patch) -> bool {
@@ -115,20 +126,17 @@ impl Exchange {
 
     /// Sends a patch, or takes in the message that it has waited for.
     pub fn cross(&self, index: usize, got: Option<Vec<u8>>) -> Result<(), Fault> {
-        let (patch, Peers { post, keep, .. }) = (&self.borders.patches[index], &self.borders.peers);
+        let (patch, Peers { post, keep, block, .. }) = (&self.borders.patches[index], &self.borders.peers);
         let keep = || keep.as_deref().expect("only then is anything kept");
         let header = Header { sweep: self.sweep, part: patch.part, digest: self.digest };
         let (strips, layout) = (&mut *patch.strips.lock(), &self.borders.layout);
         strips.forget(|route| {
-            let is_followed = self
-                .needs
-                .iter()
-                .any(|need| need.follows && need.is_fetched() && need.route == *route);
+            let is_followed = self.fetched(patch).any(|need| need.follows && need.route == *route);
             self.crosses(patch) && route.is_reverse == self.is_reverse() && !is_followed
         });
         if patch.is_sent {
             let mut message = header.bytes().to_vec();
-            for need in self.needs.iter().filter(|need| need.is_fetched()) {
+            for need in self.fetched(patch) {
                 let strip = strips.of(need.route, patch, layout);
                 if strip.len() > 0 {
                     // SAFETY: the lanes that wrote these cells have passed, and their next writers wait.
@@ -140,12 +148,13 @@ impl Exchange {
             return Ok(());
         }
         let mut rest = got.as_ref().map_or(Ok(&[][..]), |message| header.body(message))?;
-        for (nth, Need { route, way, home, .. }) in self.needs.iter().enumerate() {
+        for (nth, need @ Need { route, way, home, .. }) in self.needs.iter().enumerate() {
             let strip = strips.of(*route, patch, layout);
             let dense = match way {
                 _ if strip.len() == 0 => continue,
-                Way::Read(found) => found.read(keep(), index, strip.len())?,
-                Way::Fetched(_) => strip.read(&mut rest).ok_or(Fault::Diverged)?,
+                _ if need.is_fetched_by(*block) => strip.read(&mut rest).ok_or(Fault::Diverged)?,
+                Way::Held(Some(found), _) => found.read(keep(), index, strip.len())?,
+                _ => continue,
             };
             // SAFETY: the lanes that wrote these cells have passed, and their readers wait.
             unsafe { strip.scatter(&dense, *home) };

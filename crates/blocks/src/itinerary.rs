@@ -29,7 +29,7 @@ pub struct Decision {
 }
 
 /// All blocks have the same at the same place in the program. Steps are numbered over the whole run.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Itinerary {
     divisions: Vec<Division>,
     /// Where each step runs in the first pass.
@@ -46,7 +46,7 @@ pub struct Itinerary {
 }
 
 /// A division for each step, by the steps at which that changes.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Legs(BTreeMap<u64, DivisionId>);
 
 impl Legs {

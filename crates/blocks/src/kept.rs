@@ -1,7 +1,8 @@
 //! Keeps the halos of a loop's states on disk, so that a repeated step needs no network.
 //!
 //! A sender may leave a strip out only if the receiver has it. So a halo is read back only once a
-//! round has told all blocks that every one of them has kept it.
+//! round has told all blocks that every one of them has kept it. A block that has since taken a lost
+//! one's seat is an *heir*. It fetches those halos, and sends none in return.
 
 use crate::margin::Margin;
 use crate::sinks::Sink;
@@ -37,7 +38,8 @@ pub type Depths = ([Margin; 2], DivisionId);
 pub enum Way {
     /// From the owners, and perhaps kept.
     Fetched(Option<Arc<Kept>>),
-    Read(Found),
+    /// From the log, or with `None` it is in place already. Only the blocks that it names fetch it.
+    Held(Option<Found>, Arc<[usize]>),
 }
 
 /// Knows which halos have been kept. Only those of the last few sweeps take memory.
@@ -53,12 +55,53 @@ pub struct Catalogue {
     pub has_kept: bool,
     /// The note that was used last, with its step, and whether it has changed.
     open: Option<(u64, Vec<Whole>, bool)>,
+    /// As in [`History`].
+    heirs: Vec<Vec<usize>>,
+}
+
+/// What a later epoch needs besides the notes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct History {
+    /// For each epoch that has brought any.
+    heirs: Vec<Vec<usize>>,
+    /// Those that the notes lack, by step.
+    late: Vec<(u64, Whole)>,
+    has_kept: bool,
+}
+
+/// The halos that were still in doubt.
+pub struct Doubts(Vec<((Name, Depths), Arc<Kept>)>);
+
+impl History {
+    /// Once their rounds have come.
+    pub fn settle(&mut self, Doubts(doubts): Doubts) {
+        for (((step, place), depths), kept) in doubts.into_iter().filter(|it| it.1.is_whole()) {
+            let (entry, generation) = (kept.entry.get().copied(), self.heirs.len());
+            self.late.push((step, Whole { place, depths, entry, generation }));
+            self.has_kept = true;
+        }
+    }
 }
 
 impl Catalogue {
     pub fn new(keep: Arc<dyn Keep>) -> Self {
-        let (doubtful, order, doubted_steps, has_failed, has_kept, open) = Default::default();
-        Self { keep, doubtful, order, doubted_steps, has_failed, has_kept, open }
+        let (doubtful, order, doubted_steps, has_failed, has_kept, open, heirs) = Default::default();
+        Self { keep, doubtful, order, doubted_steps, has_failed, has_kept, open, heirs }
+    }
+
+    /// It leaves all its notes with the keep.
+    pub fn history(&mut self) -> Result<(History, Doubts), Fault> {
+        self.close_note(|_| true)?;
+        let doubts = self.order.iter().map(|(_, key)| (*key, self.doubtful[key].clone()));
+        let (heirs, has_kept) = (self.heirs.clone(), self.has_kept);
+        Ok((History { heirs, late: Vec::new(), has_kept }, Doubts(doubts.collect())))
+    }
+
+    pub fn inherit(&mut self, history: History, heirs: &[usize]) -> Result<(), Fault> {
+        (self.heirs, self.has_kept) = (history.heirs, history.has_kept);
+        self.heirs.extend((!heirs.is_empty()).then(|| heirs.to_vec()));
+        let mut late = history.late.into_iter();
+        late.try_for_each(|(step, whole)| self.note(step, true).map(|note| note.push(whole)))
     }
 
     /// It looks only at the rounds that every block has waited for, which cover the `sure` batches.
@@ -75,18 +118,19 @@ impl Catalogue {
             let kept = self.doubtful.remove(&key).expect("each key has one");
             if kept.is_whole() {
                 let ((step, place), depths) = key;
-                let entry = kept.entry.get().copied();
-                self.note(step, true)?.push(Whole { place, depths, entry });
+                let (entry, generation) = (kept.entry.get().copied(), self.heirs.len());
+                self.note(step, true)?.push(Whole { place, depths, entry, generation });
             }
             self.has_kept |= kept.is_whole();
             self.has_failed |= !kept.is_whole();
         }
         let ((step, place), depths) = key;
         let is_it = |whole: &&Whole| (whole.place, whole.depths) == (place, depths);
-        if let Some(&Whole { entry, .. }) = self.note(step, false)?.iter().find(is_it) {
+        if let Some(&Whole { entry, generation, .. }) = self.note(step, false)?.iter().find(is_it) {
+            let lacking = self.heirs[generation..].concat().into();
             // A batch is queued long before it runs, so the disk has time.
             entry.inspect(|entry| self.keep.expect(entry.offset, entry.bytes));
-            return Ok(Way::Read(Found { entry, patches, table: OnceLock::new() }));
+            return Ok(Way::Held(Some(Found { entry, patches, table: OnceLock::new() }), lacking));
         } else if self.has_failed || self.doubtful.contains_key(&key) {
             return Ok(Way::Fetched(None));
         }
@@ -102,11 +146,16 @@ impl Catalogue {
         self.doubted_steps.get(&step).copied()
     }
 
-    fn note(&mut self, step: u64, changes: bool) -> Result<&mut Vec<Whole>, Fault> {
-        if let Some((other, note, true)) = self.open.take_if(|open| open.0 != step) {
+    fn close_note(&mut self, is_of: impl Fn(u64) -> bool) -> Result<(), Fault> {
+        if let Some((step, note, true)) = self.open.take_if(|open| is_of(open.0)) {
             let note = postcard::to_stdvec(&note).expect("a vector can grow");
-            self.keep.set_note(other, note).or(Err(Fault::Damaged))?;
+            self.keep.set_note(step, note).or(Err(Fault::Damaged))?;
         }
+        Ok(())
+    }
+
+    fn note(&mut self, step: u64, changes: bool) -> Result<&mut Vec<Whole>, Fault> {
+        self.close_note(|other| other != step)?;
         let (_, note, has_changed) = match &mut self.open {
             Some(open) => open,
             none => {
@@ -182,11 +231,13 @@ pub fn write(keep: &dyn Keep, halos: &[(&Kept, Vec<Option<Array>>)]) {
 }
 
 /// One that every block has kept.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Whole {
     place: usize,
     depths: Depths,
     entry: Option<Entry>,
+    /// So many epochs had brought heirs by then. Later heirs have only another block's note.
+    generation: usize,
 }
 
 /// One that a batch will read.

@@ -3,6 +3,7 @@
 //! Work is queued in the program's order, but only the buffers that it shares order it. Each
 //! remembers the jobs that write and read it. A later job waits for those whose cells it meets.
 
+use crate::board::{Errand, Job};
 use crate::margin::Margin;
 use crate::{Area, DivisionId};
 use std::collections::VecDeque;
@@ -152,6 +153,13 @@ impl Order {
                 self.earlier.push((wave.clone(), hazard));
             }
         }
+    }
+
+    /// For one of its parts, whose turns reach no further than their own rows.
+    pub(crate) fn job(&self, nth: usize, errand: Errand) -> Job {
+        let (area, progress) = &self.wave.parts[nth];
+        let waits = self.waits(area, [0, 0]);
+        Job { errand, progress: progress.clone(), waits, turn: area.rows.start, end: area.rows.end }
     }
 
     /// For the job in an area, whose turns read and write so many rows ahead. The oldest come first.

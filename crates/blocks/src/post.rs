@@ -78,6 +78,8 @@ pub enum Fault {
 /// The parts of a sweep's messages that are for the caller's thread. All others are patches.
 pub const ROUND: u64 = u64::MAX;
 pub const COLLECTED: u64 = u64::MAX - 1;
+/// From this part on, the patches are the parcels of a snapshot.
+pub const FIRST_PARCEL: u64 = 1 << 62;
 
 /// Tells a message from all others that a block gets.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

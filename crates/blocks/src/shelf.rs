@@ -6,10 +6,13 @@
 use crate::board::{Errand, Job, Urgency};
 use crate::margin::Margin;
 use crate::memory::Line;
-use crate::order::{Order, Wait};
+use crate::order::Wait;
+use crate::parcels::{Absence, Courier, Parcel, Portion};
 use crate::{Area, Block, DivisionId, Fault, Field};
 use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use std::hash::BuildHasher;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -28,6 +31,15 @@ pub trait Slot: Send + Sync {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Receipt {
     fields: Vec<Entry>,
+    /// How many make a whole copy.
+    pub parcels: usize,
+}
+
+impl Receipt {
+    /// The latest in which any of its fields lies.
+    pub fn division(&self) -> DivisionId {
+        self.fields.iter().map(|entry| entry.division).max().unwrap_or_default()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +74,9 @@ pub(crate) struct Unwritten {
     shares: usize,
     /// Those that are left, once it has let a batch pass.
     bands: Option<Vec<Band>>,
+    courier: Option<Arc<dyn Courier>>,
+    /// The same for the copy. Each follows its field.
+    parcels: Vec<(usize, Parcel)>,
 }
 
 /// Some rows of a stored field.
@@ -139,12 +154,12 @@ impl Block {
 
     /// Spreads the writing over so many forward `steps`, and holds the fields no longer. All blocks
     /// must call this alike, whether or not their slots take anything.
-    pub fn shelve(&mut self, fields: Vec<Field>, slot: Arc<dyn Slot>, steps: u64) -> Shelving {
+    pub fn shelve(&mut self, fields: Vec<Field>, slot: Arc<dyn Slot>, courier: Option<Arc<dyn Courier>>, steps: u64) -> Shelving {
         self.end_shelving();
         let (shelving, batches) = (Shelving::default(), steps as usize / self.tuning.steps[0]);
         let shares = batches.saturating_sub(1);
-        let unwritten = Unwritten { fields, slot, shelving: shelving.clone(), shares, bands: None };
-        self.unwritten = Some(unwritten);
+        let (bands, parcels) = Default::default();
+        self.unwritten = Some(Unwritten { fields, slot, shelving: shelving.clone(), shares, bands, courier, parcels });
         if shares == 0 {
             self.end_shelving();
         }
@@ -178,19 +193,35 @@ impl Block {
         &mut self,
         receipt: &Receipt,
         slot: Arc<dyn Slot>,
+        absence: Absence,
     ) -> Result<Vec<Field>, Fault> {
         self.flush();
         // It belongs to the chain of repeats, and takes its memory as they do.
         self.is_reverse = false;
         let (mut fields, mut jobs, mut offset) = (Vec::new(), Vec::new(), 0);
+        let is_absent = self.team.iter().any(|team| absence.blocks.contains(&team.peers.block));
+        if let Some(team) = &mut self.team {
+            // Blocks may have their receipts from different epochs.
+            let shapes = receipt.fields.iter().map(|it| (it.layers, it.division, it.halo));
+            team.digest = FxBuildHasher.hash_one((team.digest, Vec::from_iter(shapes), &absence.blocks));
+        }
+        let mut unpacked = 0;
         for Entry { layers, division, held, vector, halo, checksums } in &receipt.fields {
             self.enter(*division);
-            if (held, *vector) != (&self.layout.held, self.layout.vector.0) {
+            if !is_absent && (held, *vector) != (&self.layout.held, self.layout.vector.0) {
                 self.threads.fail(Fault::Lost);
                 return Err(Fault::Lost);
             }
             let field = Field::stored(*layers, self.buffer(*layers).into(), self.layout.clone());
             field.deepen(*halo);
+            if let Some(parcels) = absence.parcels.as_ref().filter(|_| fields.is_empty()) {
+                self.return_parcels(parcels, &field, &mut jobs);
+            }
+            if is_absent {
+                self.unpack(&field, &mut unpacked, &mut jobs);
+                fields.push(field);
+                continue;
+            }
             let own = bands(&field, fields.len(), &mut offset);
             let areas = Vec::from_iter(own.iter().map(|band| self.across(band.rows.clone())));
             let mut order = self.wave(areas.into_iter(), Margin::default());
@@ -198,9 +229,12 @@ impl Block {
             for (band, checksum) in own.into_iter().zip(checksums) {
                 let (nth, checksum) = (band.nth, checksum.expect("a receipt is whole"));
                 let chore = Chore { slot: slot.clone(), band, way: Way::Read(checksum) };
-                jobs.push(job(&order, nth, Errand::Chore(chore, Urgency::Forward)));
+                jobs.push(order.job(nth, Errand::Chore(chore, Urgency::Forward)));
             }
             fields.push(field);
+        }
+        if !absence.blocks.is_empty() {
+            self.complete_halos(&fields, &absence.blocks, &mut jobs);
         }
         self.fit_pool();
         self.submit_chores(jobs);
@@ -233,28 +267,36 @@ impl Block {
     }
 
     fn write_share(&mut self, mut unwritten: Unwritten) -> Vec<Job> {
-        let Unwritten { fields, slot, shelving, shares, bands } = &mut unwritten;
+        let Unwritten { fields, slot, shelving, shares, bands, parcels, .. } = &mut unwritten;
         let bands = bands.as_mut().expect("it has begun");
         let write = |band: Band| {
-            // This covers any division's rows.
-            let all = Area::whole(self.layout.frame);
-            let mut order = self.wave([all].into_iter(), Margin::default());
-            let buffer = fields[band.field].buffer();
-            order.reads(&mut buffer.uses());
-            // Forward steps then take the buffer only once this has ended, or if memory has no other.
-            buffer.uses().is_reverse = true;
+            let field = &fields[band.field];
             let chore = Chore { slot: slot.clone(), band, way: Way::Write(shelving.clone()) };
-            let mut job = job(&order, 0, Errand::Chore(chore, self.writing()));
+            let mut job = self.job_behind(field, Errand::Chore(chore, self.writing()));
             job.waits.extend(self.last_writes[1].replace(job.progress.clone()).map(Wait::for_end));
             job
         };
-        let jobs = bands.drain(..bands.len().div_ceil(*shares)).map(write).collect();
+        let mut jobs = Vec::from_iter(bands.drain(..bands.len().div_ceil(*shares)).map(write));
+        for (field, parcel) in parcels.drain(..parcels.len().div_ceil(*shares)) {
+            jobs.push(self.job_behind(&fields[field], Errand::Parcel(parcel, self.writing(), None)));
+        }
         *shares -= 1;
         match *shares {
             0 => shelving.0.lock().batches = Some(self.submitted + 1),
             _ => self.unwritten = Some(unwritten),
         }
         jobs
+    }
+
+    /// One that reads a field which is on its way to disk.
+    fn job_behind(&mut self, field: &Field, errand: Errand) -> Job {
+        // This covers any division's rows.
+        let all = Area::whole(self.layout.frame);
+        let (mut order, buffer) = (self.wave([all].into_iter(), Margin::default()), field.buffer());
+        order.reads(&mut buffer.uses());
+        // Forward steps then take the buffer only once this has ended, or if memory has no other.
+        buffer.uses().is_reverse = true;
+        order.job(0, errand)
     }
 
     fn across(&self, rows: Range<i32>) -> Area {
@@ -284,7 +326,13 @@ impl Unwritten {
             halo: field.deepen(Margin::default()).0,
             checksums: bands.iter().filter(|band| band.field == nth).map(|_| None).collect(),
         };
-        self.shelving.0.lock().receipt.fields = self.fields.iter().enumerate().map(entry).collect();
+        for (courier, (place, field)) in self.courier.iter().cycle().zip(self.fields.iter().enumerate()) {
+            for portion in Portion::all_of(field) {
+                self.parcels.push((place, Parcel::Pack(portion, self.parcels.len(), courier.clone())));
+            }
+        }
+        let fields = self.fields.iter().enumerate().map(entry).collect();
+        self.shelving.0.lock().receipt = Receipt { fields, parcels: self.parcels.len() };
         self.fields.iter_mut().for_each(|field| *field = field.pinned());
         self.bands = Some(bands);
     }
@@ -309,10 +357,4 @@ fn bands(field: &Field, place: usize, offset: &mut u64) -> Vec<Band> {
         band
     };
     (0..count).map(band).collect()
-}
-
-fn job(order: &Order, nth: usize, errand: Errand) -> Job {
-    let (area, progress) = &order.wave.parts[nth];
-    let waits = order.waits(area, [0, 0]);
-    Job { errand, progress: progress.clone(), waits, turn: area.rows.start, end: area.rows.end }
 }

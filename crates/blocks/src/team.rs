@@ -33,15 +33,15 @@ pub struct Team {
     /// Of all sweeps so far.
     pub digest: u64,
     /// How far the forward sweeps of loops have reached.
-    span: Margin,
+    pub span: Margin,
     /// By a field's place in the state, the deepest halo that a sweep has wanted of it.
-    deepest: FxHashMap<usize, Margin>,
+    pub deepest: FxHashMap<usize, Margin>,
     pub kept: Option<Catalogue>,
     /// Those of the round that is open.
     pub steps: usize,
     pub offline_steps: u64,
     /// That at which any sweep has begun.
-    latest_step: u64,
+    pub latest_step: u64,
     /// Forward and in reverse, the last sweep that fetched, with its steps and those of the one before it.
     last: [(u64, [usize; 2]); 2],
     /// By kernel and output.

@@ -115,7 +115,7 @@ impl Shared {
             let (is_reverse, kernels) = match &job.errand {
                 Errand::Lane(lane) => (lane.sweep.is_reverse, lane.sweep.plan.kernels.clone()),
                 Errand::Patch(it, ..) | Errand::Keep(it, _) => (it.is_reverse(), Arc::default()),
-                Errand::Chore(..) => (false, Arc::default()),
+                Errand::Chore(..) | Errand::Parcel(..) => (false, Arc::default()),
                 Errand::Copy(it) => (it.is_reverse, Arc::default()),
             };
             let (time, is_reverse) = (started..Instant::now(), Some(is_reverse));
@@ -138,6 +138,7 @@ impl Shared {
             Errand::Patch(exchange, patch, message) => exchange.cross(*patch, message.take())?,
             Errand::Keep(exchange, _) => exchange.keep(),
             Errand::Chore(chore, _) => chore.run()?,
+            Errand::Parcel(parcel, _, message) => parcel.run(message.take())?,
             Errand::Copy(staying) => staying.copy(),
             Errand::Lane(_) => {
                 self.follow(thread, job);

@@ -106,6 +106,11 @@ impl<V: Clone + Serialize + DeserializeOwned> Index<V> {
         Ok(node.open(disk)?.values.get(&key).cloned())
     }
 
+    /// Gives all its entries, the last first.
+    pub fn visit(&self, disk: &dyn Disk, each: &mut dyn FnMut(u64, &V)) -> io::Result<()> {
+        self.root.visit(disk, each)
+    }
+
     fn touch(&mut self, key: u64, disk: &dyn Disk) {
         let [.., shift] = SHIFTS;
         self.recent.retain(|other| other >> shift != key >> shift);
@@ -124,6 +129,14 @@ impl<V: Serialize + DeserializeOwned> Node<V> {
         }
         let empty = || Contents { children: BTreeMap::new(), values: BTreeMap::new() }.into();
         Ok(self.held.get_or_insert_with(empty))
+    }
+
+    fn visit(&self, disk: &dyn Disk, each: &mut dyn FnMut(u64, &V)) -> io::Result<()> {
+        let stored = self.stored.filter(|_| self.held.is_none());
+        let read: Option<Box<Contents<V>>> = stored.map(|it| it.decode(disk)).transpose()?;
+        let Some(contents) = self.held.as_ref().or(read.as_ref()) else { return Ok(()) };
+        contents.values.iter().rev().for_each(|(&key, value)| each(key, value));
+        contents.children.values().rev().try_for_each(|child| child.visit(disk, each))
     }
 
     fn change(&mut self, disk: &dyn Disk) -> io::Result<&mut Contents<V>> {

@@ -5,7 +5,7 @@ use rustix::fs::{Advice, StatVfs};
 use std::fs::File;
 use std::io;
 use std::num::NonZero;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -21,6 +21,10 @@ pub trait Volume: std::fmt::Debug + Send + Sync {
     fn clear(&self);
     /// Of the disk that it is on.
     fn free_bytes(&self) -> u64;
+    /// What it takes of that disk.
+    fn held_bytes(&self) -> u64 {
+        0
+    }
 }
 
 /// A volume, and the terms on which it shares its disk with the store.
@@ -49,8 +53,8 @@ impl Allotment {
 
     /// For snapshots, without which a job repeats more steps than it may. They take no more than
     /// payloads would, or than those leave, but do not stop because others have taken space.
-    pub fn for_snapshots(volume: Arc<dyn Volume>, most_bytes: Option<u64>) -> Self {
-        let usual = Self::new(volume, most_bytes, 0);
+    pub fn for_snapshots(volume: Arc<dyn Volume>, most_bytes: Option<u64>, held_bytes: u64) -> Self {
+        let usual = Self::new(volume, most_bytes, held_bytes);
         let left = usual.volume.free_bytes().min(SPARED_BYTES).saturating_sub(LAST_BYTES);
         let most_bytes = usual.most_bytes.max(left.min(most_bytes.unwrap_or(u64::MAX)));
         Self { most_bytes, spared_bytes: LAST_BYTES, ..usual }
@@ -112,5 +116,9 @@ impl Volume for File {
     fn free_bytes(&self) -> u64 {
         let free = |space: StatVfs| space.f_bavail.saturating_mul(space.f_frsize);
         rustix::fs::fstatvfs(self).map_or(0, free)
+    }
+
+    fn held_bytes(&self) -> u64 {
+        self.metadata().map_or(0, |file| 512 * file.blocks())
     }
 }

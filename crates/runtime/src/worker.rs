@@ -23,6 +23,8 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
+/// A run's end waits up to this long for the thread that serves its copies.
+const COPIES_PATIENCE: Duration = Duration::from_millis(10);
 
 /// A worker's place in its job, and what it runs on.
 pub struct Setup {
@@ -128,14 +130,22 @@ impl Worker {
         };
         let disk_bytes = plan.disk_cap(pieces.len());
         let snapshots = snapshots.filter(|_| plan.disk_snapshots > 0);
+        // What earlier epochs have left a block is part of its room.
+        let held = payloads.iter().chain(&snapshots).filter(|_| links.is_some());
+        let held_bytes = held.map(|volume| volume.held_bytes()).sum();
         let shelves =
-            snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, disk_bytes)));
+            snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, disk_bytes, held_bytes)));
         let halos = (plan.keeps_payloads && links.is_some()).then(|| {
             let share = pieces[0].load.bytes as f64 / plan.total_bytes as f64;
             let disk_bytes = disk_bytes.map(|all| (share * all as f64) as u64);
             let Keeping { volume, disk_bytes, .. } =
                 keeping(plan, &pieces, payloads.clone(), disk_bytes);
-            Arc::new(rank::KeptHalos::new(volume, disk_bytes))
+            Arc::new(rank::KeptHalos::new(volume, disk_bytes, held_bytes, identity(plan, &pieces[0])))
+        });
+        let copies = halos.clone().zip(links.clone()).filter(|_| plan.disk_snapshots > 0);
+        let copies = copies.map(|(log, links)| {
+            let room_bytes = pieces[0].snapshot_bytes.iter().fold(0, |most, &it| it.max(most));
+            Arc::new(rank::Copies::new(rank::Estate::new(log), links, room_bytes as usize))
         });
         let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
             .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
@@ -171,6 +181,7 @@ impl Worker {
             disk,
             scheduler,
             halos,
+            copies,
             links,
             resume: Default::default(),
             inspected: Default::default(),
@@ -256,6 +267,13 @@ impl Worker {
             let lanes = (0..scheduler.threads()).map(|lane| scope.spawn(move || this.serve(lane)));
             let lanes: Vec<_> = lanes.collect();
             this.keeper.iter().for_each(|keeper| _ = scope.spawn(|| keeper.serve()));
+            for copies in this.around.copies.iter() {
+                scope.spawn(|| {
+                    while !scheduler.is_finished() {
+                        copies.serve(COPIES_PATIENCE);
+                    }
+                });
+            }
             scope.spawn(|| ebbtide_ir::stock_pool(this.stored_bytes, || !scheduler.is_finished()));
             while !scheduler.await_finish(WATCH_EVERY) {
                 this.tick();
@@ -290,6 +308,7 @@ impl Worker {
     pub fn step(&self, choice: u64) -> bool {
         self.around.scheduler.is_stepwise.store(true, Relaxed);
         self.keeper.iter().for_each(|keeper| keeper.catch_up());
+        self.around.copies.iter().for_each(|copies| copies.serve(Duration::ZERO));
         self.shelves.iter().for_each(|shelves| shelves.give_way());
         self.around.scheduler.serve_once(choice, |task| self.poll(task))
     }
@@ -456,6 +475,13 @@ impl Task {
     fn is_complete(&self) -> bool {
         self.ending.as_ref().is_some_and(|ending| ending.contribution.is_some())
     }
+}
+
+/// Of all that decides what a block's volumes hold, and where. Each job has its own volumes.
+fn identity(plan: &Plan, piece: &Piece) -> u64 {
+    let Piece { rank, fingerprint, snapshot_bytes, .. } = piece;
+    let all = (crate::build(), &plan.division, &plan.phases, rank, fingerprint, snapshot_bytes);
+    twox_hash::XxHash3_64::oneshot(&postcard::to_stdvec(&all).expect("a vector can grow"))
 }
 
 fn beside_shelves(disk_bytes: Option<u64>, plan: &Plan, pieces: &[Piece]) -> Option<u64> {

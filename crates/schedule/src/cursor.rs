@@ -56,6 +56,8 @@ pub struct Cursor {
     end: u64,
     durable: Vec<u64>,
     holding: Holding,
+    /// The positions that are not held, though their groups are. They are in order.
+    holes: Vec<u64>,
     /// The states of the disk level after this one have been written since the turn.
     rewritten: u64,
     /// A longer sweep writes the disk level if it can, though that may not spare a step.
@@ -68,7 +70,7 @@ pub struct Cursor {
 
 impl Cursor {
     pub fn new(schedule: Schedule) -> Self {
-        let (stack, durable, holding, pending) = Default::default();
+        let (stack, durable, holding, holes, pending) = Default::default();
         let mut cursor = Self {
             schedule,
             stack,
@@ -76,6 +78,7 @@ impl Cursor {
             end: 0,
             durable,
             holding,
+            holes,
             rewritten: u64::MAX,
             in_memory: u64::MAX,
             pending,
@@ -119,6 +122,11 @@ impl Cursor {
     /// Says what became of the disk level. Until then, none of it is used.
     pub fn hold(&mut self, holding: Holding) {
         self.holding = holding;
+    }
+
+    /// Names positions of the disk level that an earlier epoch has not left it.
+    pub fn lack(&mut self, holes: Vec<u64>) {
+        self.holes = holes;
     }
 
     pub fn disk(&self) -> DiskLevel {
@@ -202,7 +210,8 @@ impl Cursor {
     fn shortcut(&self, from: u64, snapshots: u64) -> Option<(u64, Action)> {
         let disk = self.schedule.disk;
         let is_held = |&state: &u64| {
-            let group = disk.position(state).map_or(0, |position| disk.group(position));
+            let position = disk.position(state).filter(|it| self.holes.binary_search(it).is_err());
+            let group = position.map_or(0, |position| disk.group(position));
             state > self.rewritten || self.holding.groups & group != 0
         };
         if let Some(state) = disk.within(from + 1..self.end).rfind(is_held) {

@@ -4,6 +4,8 @@
 
 mod awaited;
 mod bands;
+mod copies;
+mod estate;
 mod halos;
 mod later;
 mod links;
@@ -11,8 +13,11 @@ mod samples;
 mod shards;
 mod shelf;
 mod stored;
+mod testament;
 mod witnesses;
 
+pub use copies::{Copies, Shipment};
+pub use estate::{Estate, Holding, Testament};
 pub use halos::KeptHalos;
 pub use links::Links;
 pub use shards::{read_shards, write_shard};
@@ -21,11 +26,11 @@ pub use stored::{read, write};
 use super::engine::{Engine, Failure, Fields};
 use super::shelf::{Rows, Unlabelled};
 use super::{Counters, Stop, Surroundings};
-use crate::Piece;
+use crate::{Boundary, Piece};
 use crate::code::{FieldWork, SWEEP_TURNS, part_in};
 use awaited::Awaited;
 use ebbtide_blocks::{
-    Area, Block, Cells, DivisionId, Fault, Field, Milestone, Operand, Peers, Receipt, Tuning,
+    Absence, Area, Block, Cells, DivisionId, Fault, Field, Milestone, Operand, Peers, Receipt, Tuning,
 };
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Array, Frame, Rank, selection_runs};
@@ -49,6 +54,8 @@ pub struct OnBlock {
     drafts: Drafts,
     /// That of a save which has begun.
     milestone: Option<Milestone>,
+    testament: Option<testament::Draft>,
+    copies: Option<Arc<Copies>>,
 }
 
 impl OnBlock {
@@ -80,6 +87,8 @@ impl OnBlock {
             witnesses: Witnesses::default(),
             backlog: Awaited::default(),
             milestone: None,
+            testament: None,
+            copies: around.copies.clone(),
             drafts: Drafts::new(piece.unawaited_bytes as usize),
             samples: Samples::new(around.halos.clone(), piece.unawaited_bytes as usize),
         }
@@ -257,6 +266,7 @@ impl Engine for OnBlock {
         let places = Vec::from_iter(arrays.filter(|array| array.held::<Field>().is_some()));
         let mut fields = Vec::from_iter(places.iter().filter_map(|it| it.held::<Field>()).cloned());
         self.milestone = Some(self.engine.milestone(&mut fields));
+        self.begin_testament();
         places.into_iter().zip(fields).for_each(|(place, field)| *place = Array::holding(field));
     }
 
@@ -356,8 +366,16 @@ impl Fields for OnBlock {
         self.await_draft(position)
     }
 
-    fn unshelve(&mut self, step: u64, receipt: &Receipt, rows: Rows) -> Result<Vec<Array>, Fault> {
-        let fields = self.engine.unshelve(receipt, Arc::new(rows))?;
+    fn bequeath(&mut self, boundary: Boundary) -> Result<(), Fault> {
+        self.end_testament(boundary, false)
+    }
+
+    fn inherit(&mut self, testament: Testament, heirs: &[usize], from: Boundary) -> Result<(), Fault> {
+        self.follow_testament(testament, heirs, from)
+    }
+
+    fn unshelve(&mut self, step: u64, receipt: &Receipt, rows: Rows, absence: Absence) -> Result<Vec<Array>, Fault> {
+        let fields = self.engine.unshelve(receipt, Arc::new(rows), absence)?;
         self.engine.bring_for_repeat(step, &fields);
         self.keep_up();
         Ok(fields.into_iter().map(Array::holding).collect())

@@ -11,7 +11,6 @@ use crate::{Boundary, Error, Part, PhasePlan};
 use ebbtide_comm::{Endpoint, Open, Pass, Step, items};
 use ebbtide_ir::Array;
 use ebbtide_persist::{Verdict, damaged};
-use ebbtide_schedule::Early;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
@@ -135,6 +134,9 @@ impl Timeline {
     pub fn end_save(&mut self) -> Result<(), Stop> {
         if let Some(mut saved) = self.durable.queued.take() {
             let kinks = self.machine.engine.end_save(&mut saved.arrays_mut())?;
+            if let Some((block, boundary)) = self.machine.engine.fields().zip(self.durable.last) {
+                block.bequeath(boundary)?;
+            }
             saved.tally.ledger.kinks += kinks;
             self.machine.ledger.kinks += kinks;
             let unchecked = std::mem::take(&mut self.durable.unchecked);
@@ -181,10 +183,7 @@ impl Timeline {
             let Tally { steps, counts, ledger } = items::take(moving)?;
             let trail = |(steps, plan)| {
                 let kept = block::read(moving)?;
-                let mut trail = Trail::new(plan, link.read_crossing(moving)?);
-                let early =
-                    |rhythm| Early::new(&mut trail.cursor, &self.loadable(plan), steps, rhythm);
-                Ok(Trail { steps, kept, early: around.plan.rhythm(plan).and_then(early), ..trail })
+                Ok(Trail { steps, kept, ..Trail::new(plan, link.read_crossing(moving)?) })
             };
             self.trails = steps.into_iter().zip(plans).map(trail).collect::<io::Result<_>>()?;
             let open: &Open = crossing.0.as_ref().ok_or(io::ErrorKind::InvalidData)?;
@@ -201,10 +200,12 @@ impl Timeline {
         resume().map_err(|error| failed_to_resume(from, error))
     }
 
-    /// The states of a phase that earlier epochs stored, in order.
-    pub fn loadable(&self, plan: &PhasePlan) -> Vec<u64> {
+    /// The states of a phase that earlier epochs stored, in order. It leaves out those that an
+    /// inherited snapshot makes needless.
+    pub fn loadable(&self, phase: usize, plan: &PhasePlan) -> Vec<u64> {
         let steps = self.stored().filter_map(Boundary::state);
         let mut states: Vec<u64> = steps.filter_map(|step| step.checked_sub(plan.offset)).collect();
+        states.retain(|&state| !self.trails[phase].shelved.leads_to(state, plan.schedule.disk));
         states.sort_unstable();
         states
     }

@@ -3,11 +3,13 @@
 //! The timeline and the machine are the same for plain ranks and for blocks. All that differs is an
 //! [`Engine`]. One that is lazy may give handles in place of numbers, and only queue their work.
 
+use super::block::Testament;
 use super::checksum::checksum;
 use super::shelf::{Rows, Unlabelled};
 use super::{Counters, Stop};
+use crate::Boundary;
 use crate::code::FieldWork;
-use ebbtide_blocks::{Area, Fault, Receipt};
+use ebbtide_blocks::{Absence, Area, Fault, Receipt};
 use ebbtide_comm::Step;
 use ebbtide_ir::{Array, BlockError, Rank};
 use std::collections::BTreeMap;
@@ -139,7 +141,13 @@ pub trait Fields {
     fn await_shelving(&mut self, position: u64) -> Result<Vec<Unlabelled>, Fault>;
 
     /// For the state before a step. It only queues the reading, so damage shows later.
-    fn unshelve(&mut self, step: u64, receipt: &Receipt, rows: Rows) -> Result<Vec<Array>, Fault>;
+    fn unshelve(&mut self, step: u64, receipt: &Receipt, rows: Rows, absence: Absence) -> Result<Vec<Array>, Fault>;
+
+    /// Follows the end of a save, and leaves a testament for its boundary.
+    fn bequeath(&mut self, boundary: Boundary) -> Result<(), Fault>;
+
+    /// Comes before any step of an epoch that resumes `from` a testament's boundary.
+    fn inherit(&mut self, testament: Testament, heirs: &[usize], from: Boundary) -> Result<(), Fault>;
 }
 
 /// The engine of a plain rank, whose machine does all work at once.

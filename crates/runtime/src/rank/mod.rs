@@ -5,6 +5,7 @@ mod block;
 mod checksum;
 mod durable;
 mod engine;
+mod inheritance;
 mod ledger;
 mod link;
 mod machine;
@@ -17,7 +18,7 @@ mod timeline;
 mod watch;
 mod witnesses;
 
-pub use block::{KeptHalos, Links};
+pub use block::{Copies, Estate, KeptHalos, Links};
 pub use ledger::Rows;
 pub use ledger::{Entry, log_bytes};
 pub use saved::Saved;
@@ -57,6 +58,8 @@ pub struct Surroundings {
     pub disk: Arc<dyn Disk>,
     pub scheduler: Arc<Scheduler>,
     pub halos: Option<Arc<KeptHalos>>,
+    /// If it has those, and snapshots on disk.
+    pub copies: Option<Arc<Copies>>,
     /// If it is one of several blocks.
     pub links: Option<Arc<Links>>,
     pub counters: Vec<Counters>,
@@ -215,6 +218,7 @@ pub async fn run(
         counts: [0; 3],
         first_pass_bytes: 0,
         has_shed: false,
+        has_inherited: false,
     };
     let mut ended = timeline.sweep(&phases, &around.plan.phases).await;
     // A damaged state could pass for a failure of the model, which is never retried.

@@ -5,11 +5,12 @@
 //! elements. Late messages that are on disk already stay where they are. A block's fields end the slot.
 
 use super::Stop;
+use super::block::Shipment;
 use super::checksum::checksum;
 use super::machine::Machine;
 use super::timeline::{Snapshot, Timeline};
 use crate::{PhasePlan, Piece, Plan};
-use ebbtide_blocks::{Receipt, Slot};
+use ebbtide_blocks::{Absence, Receipt, Slot};
 use ebbtide_comm::{Allotment, Overflow, Volume};
 use ebbtide_ir::Array;
 use ebbtide_schedule::{DiskLevel, Holding};
@@ -46,6 +47,16 @@ pub struct Unlabelled {
     pub row_bytes: u64,
     /// Once those have been written.
     pub receipt: Option<Receipt>,
+    /// If the block has a partner.
+    pub shipment: Option<Arc<Shipment>>,
+}
+
+/// All of a slot but a block's fields. It is the same on all blocks, apart from the receipt's checksums.
+#[derive(Serialize, Deserialize)]
+pub struct Sealed {
+    /// With the crossing.
+    contents: Vec<u8>,
+    elements: Vec<Vec<u8>>,
 }
 
 /// The part of a slot that has a block's fields.
@@ -102,9 +113,35 @@ pub struct Shelved {
     end: u64,
     /// The groups that lack one before that.
     lost: u64,
+    /// For the positions that earlier epochs have passed: the blocks that have a state only with their
+    /// partners, unless it is lost.
+    inherited: Vec<Option<Arc<[usize]>>>,
 }
 
 impl Shelved {
+    /// For each position in turn.
+    pub fn inherit(&mut self, position: u64, absent: Option<Arc<[usize]>>) {
+        self.inherited.push(absent);
+        self.end = position + 1;
+    }
+
+    /// How many states it has from earlier epochs.
+    pub fn inherited(&self) -> u64 {
+        self.inherited.iter().flatten().count() as u64
+    }
+
+    /// The positions of those that it lacks.
+    pub fn holes(&self) -> impl Iterator<Item = u64> {
+        (0..).zip(&self.inherited).filter(|(_, it)| it.is_none()).map(|(position, _)| position)
+    }
+
+    /// Whether an inherited state, or the loop's first, is less than two stretches before this one.
+    pub fn leads_to(&self, state: u64, disk: DiskLevel) -> bool {
+        let is_held = |nth: usize| nth == 0 || self.inherited.get(nth - 1).is_some_and(Option::is_some);
+        let last = state.checked_div(disk.period).filter(|_| !self.inherited.is_empty());
+        last.is_some_and(|last| is_held(last as usize) || is_held(last as usize - 1))
+    }
+
     fn lose_up_to(&mut self, end: u64, disk: DiskLevel) {
         self.lost |= (self.end..end).fold(0, |lost, at| lost | disk.group(at));
     }
@@ -129,6 +166,19 @@ impl Shelf {
     pub fn abandon(&mut self) {
         self.pause();
         self.overflows.clear();
+    }
+
+    pub fn sealed(&self, (phase, position): (usize, u64)) -> io::Result<Sealed> {
+        let allotment = self.allotment.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        let (contents, values) = unseal(&*allotment.volume, &self.slot(phase, position))?;
+        Ok(Sealed { contents, elements: values.iter().map(|it| it.as_bytes().into()).collect() })
+    }
+
+    /// Takes another block's.
+    pub fn seal(&self, (phase, position): (usize, u64), sealed: &Sealed) -> io::Result<()> {
+        let allotment = self.allotment.as_ref().ok_or(io::ErrorKind::StorageFull)?;
+        let elements = sealed.elements.iter().map(Vec::as_slice);
+        seal(allotment, &self.slot(phase, position), &sealed.contents, elements, 0)
     }
 
     fn slot(&self, phase: usize, position: u64) -> Range<u64> {
@@ -164,9 +214,16 @@ impl Timeline {
         let labelled =
             if n.is_multiple_of(disk.period) { self.label_fields(false) } else { Ok(()) };
         if let Some(position) = disk.position(n) {
-            let slot = self.shelf.slot(self.trails.len() - 1, position);
-            let (state, rows) =
-                (self.unlabelled(position, values), Rows(self.shelf.allotment.clone(), slot));
+            let (phase, around) = (self.trails.len() - 1, &self.machine.around);
+            let number = around.plan.phases[phase].offset + position;
+            let shipment = around.copies.as_ref().map(|copies| copies.begin(number));
+            // A thinned schedule has other states in the same slots.
+            let shipment = shipment.filter(|_| !self.has_shed);
+            if let Some(inherited) = self.trail().shelved.inherited.get_mut(position as usize) {
+                *inherited = None;
+            }
+            let rows = Rows(self.shelf.allotment.clone(), self.shelf.slot(phase, position));
+            let state = Unlabelled { shipment, ..self.unlabelled(position, values) };
             self.machine.fields().shelve(state, rows, disk.period);
         }
         if let Some(position) = disk.position(n + 1) {
@@ -177,8 +234,8 @@ impl Timeline {
 
     fn unlabelled(&mut self, position: u64, values: &[Array]) -> Unlabelled {
         let snapshot = Snapshot::new(values.into(), self.machine.link.snapshot(true));
-        let (witnesses, fields, row_bytes, receipt) = Default::default();
-        Unlabelled { position, snapshot, witnesses, fields, row_bytes, receipt }
+        let (witnesses, fields, row_bytes, receipt, shipment) = Default::default();
+        Unlabelled { position, snapshot, witnesses, fields, row_bytes, receipt, shipment }
     }
 
     /// For the states whose fields and numbers are ready, or for `all`.
@@ -219,13 +276,19 @@ impl Timeline {
         shelf.waiting.take_if(is_complete).map_or(Ok(()), |state| self.label(state))
     }
 
-    fn label(&mut self, state: Unlabelled) -> io::Result<()> {
-        let (disk, Self { shelf, trails, .. }) = (self.trail().cursor.disk(), self);
+    fn label(&mut self, mut state: Unlabelled) -> io::Result<()> {
+        let (disk, Self { shelf, trails, machine, .. }) = (self.trail().cursor.disk(), self);
         let (position, phase) = (state.position, trails.len() - 1);
         let allotment = shelf.allotment.as_ref().ok_or(io::ErrorKind::StorageFull)?;
         let slot = shelf.slot(phase, position);
         shelf.overflows.remove(&slot.start);
+        let receipt = state.receipt.as_ref().map(|receipt| (receipt.parcels, receipt.division()));
+        let shipped = state.shipment.take().zip(receipt).zip(machine.around.copies.as_ref());
         let overflow = write(allotment, &slot, state)?;
+        if let Some(((shipment, (parcels, division)), copies)) = shipped.filter(|_| overflow.is_none()) {
+            shipment.end(parcels, division);
+            copies.estate.change(shipment.slot, |it| (it.label, it.has_rows) = (Some(division), true));
+        }
         shelf.overflows.extend(overflow.map(|overflow| (slot.start, overflow)));
         let shelved = &mut trails[phase].shelved;
         shelved.lose_up_to(position, disk);
@@ -277,6 +340,16 @@ impl Timeline {
         Ok(())
     }
 
+    fn absence(&self, position: u64) -> io::Result<Absence> {
+        let (phase, around) = (self.trails.len() - 1, &self.machine.around);
+        let blocks = self.trails[phase].shelved.inherited.get(position as usize).cloned();
+        let blocks = blocks.flatten().unwrap_or_default();
+        let has_ward = around.links.as_ref().is_some_and(|links| blocks.contains(&links.ward()));
+        let slot = around.plan.phases[phase].offset + position;
+        let parcels = around.copies.as_ref().filter(|_| has_ward).map(|it| it.estate.parcels(slot));
+        Ok(Absence { blocks, parcels: parcels.transpose()? })
+    }
+
     fn read_shelved(&mut self, n: u64) -> Result<Snapshot, Stop> {
         let position = self.trail().cursor.disk().position(n).expect("the state is on disk");
         if self.machine.is_lazy {
@@ -284,6 +357,7 @@ impl Timeline {
             let states = self.machine.fields().await_shelving(position)?;
             self.label_all(states).map_err(fault)?;
         }
+        let absence = self.absence(position).map_err(fault)?;
         let (phase, shelf) = (self.trails.len() - 1, &mut self.shelf);
         let allotment = shelf.allotment.as_ref().expect("all ranks hold the state");
         let offset = self.machine.around.plan.phases[phase].offset;
@@ -292,7 +366,7 @@ impl Timeline {
             read(&*allotment.volume, &slot, &self.machine).map_err(fault)?;
         if let Some(receipt) = receipt {
             let rows = Rows(Some(allotment.clone()), slot.clone()).last(row_bytes);
-            let read = self.machine.fields().unshelve(offset + n, &receipt, rows)?;
+            let read = self.machine.fields().unshelve(offset + n, &receipt, rows, absence)?;
             fields.into_iter().zip(read).for_each(|(place, field)| snapshot.values[place] = field);
         }
         // No state is loaded twice, so its late messages can go when the snapshot does.
@@ -332,18 +406,30 @@ fn write(
     let contents = Contents { lengths, witnesses, fields, row_bytes, receipt };
     let mut contents = postcard::to_stdvec(&contents).map_err(io::Error::other)?;
     let overflow = crossing.write_resident(&mut contents)?;
-    let elements = || values.iter().map(Array::as_bytes);
-    let label: Label =
-        [contents.len() as u64, digest(slot, [&contents[..]]), digest(slot, elements())];
-    let mut offset = slot.start;
-    for part in [bytemuck::bytes_of(&label), &contents].into_iter().chain(elements()) {
-        if offset + part.len() as u64 + row_bytes > slot.end {
-            return Err(io::ErrorKind::FileTooLarge.into());
-        }
-        allotment.write(offset, part)?;
-        offset += part.len() as u64;
-    }
+    seal(allotment, slot, &contents, values.iter().map(Array::as_bytes), row_bytes)?;
     Ok(overflow)
+}
+
+fn seal<'a>(
+    allotment: &Allotment,
+    slot: &Range<u64>,
+    contents: &[u8],
+    elements: impl Iterator<Item = &'a [u8]> + Clone,
+    row_bytes: u64,
+) -> io::Result<()> {
+    let label: Label =
+        [contents.len() as u64, digest(slot, [contents]), digest(slot, elements.clone())];
+    let mut offset = slot.start;
+    let mut put = |part: &[u8]| {
+        offset += part.len() as u64;
+        match offset + row_bytes > slot.end {
+            true => Err(io::ErrorKind::FileTooLarge.into()),
+            false => allotment.write(offset - part.len() as u64, part),
+        }
+    };
+    put(bytemuck::bytes_of(&label))?;
+    put(contents)?;
+    elements.into_iter().try_for_each(put)
 }
 
 fn read(
@@ -351,6 +437,13 @@ fn read(
     slot: &Range<u64>,
     Machine { link, .. }: &Machine,
 ) -> io::Result<(Snapshot, Contents)> {
+    let (contents, values) = unseal(volume, slot)?;
+    let (contents, mut rest) = postcard::take_from_bytes(&contents).map_err(io::Error::other)?;
+    Ok((Snapshot::new(values, link.read_crossing(&mut rest)?), contents))
+}
+
+/// Gives the bytes of the contents and the crossing, and the arrays.
+fn unseal(volume: &dyn Volume, slot: &Range<u64>) -> io::Result<(Vec<u8>, Vec<Array>)> {
     let mut offset = slot.start;
     let mut fill = |bytes: &mut [u8]| {
         offset += bytes.len() as u64;
@@ -363,9 +456,7 @@ fn read(
     let mut contents = vec![0; label[0].min(slot.end - slot.start) as usize];
     fill(&mut contents)?;
     require(digest(slot, [&contents[..]]) == label[1])?;
-    let (contents, mut rest): (Contents, _) =
-        postcard::take_from_bytes(&contents).map_err(io::Error::other)?;
-    let crossing = link.read_crossing(&mut rest)?;
+    let Contents { lengths, .. } = postcard::from_bytes(&contents).map_err(io::Error::other)?;
     let mut sum = digest(slot, []);
     let mut take =
         |bytes: &mut [u8]| fill(bytes).map(|()| sum = XxHash3_64::oneshot_with_seed(sum, bytes));
@@ -373,7 +464,7 @@ fn read(
         let mut array = Array::scratch(len);
         take(bytemuck::cast_slice_mut(array.make_mut())).map(|()| array)
     };
-    let values = contents.lengths.iter().map(array).collect::<io::Result<_>>()?;
+    let values = lengths.iter().map(array).collect::<io::Result<_>>()?;
     require(sum == label[2])?;
-    Ok((Snapshot::new(values, crossing), contents))
+    Ok((contents, values))
 }

@@ -76,12 +76,15 @@ pub struct Timeline {
     pub first_pass_bytes: usize,
     /// Whether it has given up the first pass's snapshots, for the disk that their messages took.
     pub has_shed: bool,
+    /// Whether it goes on with what an earlier epoch has left on disk.
+    pub has_inherited: bool,
 }
 
 impl Timeline {
     pub async fn sweep(&mut self, phases: &[PhaseCode], plans: &[PhasePlan]) -> Result<(), Stop> {
         let from = self.machine.around.resume.get().map(|resume| resume.from);
         let mut resumed = from.map(|from| self.resume(from, plans)).transpose()?;
+        self.inherit(from, plans).await?;
         if !from.is_some_and(Boundary::is_reverse) {
             for p in self.trails.len().saturating_sub(1)..phases.len() {
                 self.machine.engine.begin_pass(p, false);
@@ -197,7 +200,7 @@ impl Timeline {
             Some(resumed) => resumed,
             None => self.turn(phase, code, plan).await?,
         };
-        let (initial, loadable) = (self.fixed(&phase.initial), self.loadable(plan));
+        let (initial, loadable) = (self.fixed(&phase.initial), self.loadable(self.trails.len() - 1, plan));
         let (states, trail) = (initial.len(), self.trail());
         trail.snapshots[0].values = initial;
         trail.cursor.turn(trail.steps + u64::from(last.is_none()), loadable);
@@ -205,7 +208,9 @@ impl Timeline {
         let repeats = cursor.repeats().map(move |steps| offset + steps.start..offset + steps.end);
         self.machine.link.with(|endpoint| endpoint.foresee(|| Box::new(repeats)));
 
-        let from = self.machine.around.resume.get().map(|resume| resume.from);
+        // With its snapshots at hand, it has no far way to go.
+        let has_lost = !self.has_inherited || self.trail().early.is_some();
+        let from = self.machine.around.resume.get().map(|resume| resume.from).filter(|_| has_lost);
         let (mut values, mut recomputation) =
             (Vec::new(), Recomputation::new(code, plan, states, from));
         // Only the state that ends the phase cannot be recomputed.

@@ -14,11 +14,12 @@ use std::sync::Arc;
 
 /// Some of the values that a step has kept, each after its place among them.
 type Kept<T> = Vec<(usize, T)>;
+/// By step.
+pub type Written = Index<Kept<Extent>>;
 
 pub struct Samples {
     disk: Option<Arc<KeptHalos>>,
-    /// By step.
-    written: Index<Kept<Extent>>,
+    pub written: Written,
     unwritten: Awaited<(u64, Kept<Array>)>,
     /// Those of repeats, by their bytes. Their rounds hold them, though no step waits for them.
     skipped: Awaited<Array>,

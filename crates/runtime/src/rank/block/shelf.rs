@@ -50,7 +50,8 @@ impl OnBlock {
             }
         }
         state.row_bytes = self.engine.shelf_bytes(&fields);
-        let shelving = self.engine.shelve(fields, Arc::new(rows.last(state.row_bytes)), steps);
+        let (slot, courier) = (Arc::new(rows.last(state.row_bytes)), state.shipment.clone());
+        let shelving = self.engine.shelve(fields, slot, courier.map(|it| it as _), steps);
         self.drafts.newest = Some(Draft { state, shelving, sums });
     }
 
