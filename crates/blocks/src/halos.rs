@@ -126,7 +126,8 @@ impl Exchange {
 
     /// Sends a patch, or takes in the message that it has waited for.
     pub fn cross(&self, index: usize, got: Option<Vec<u8>>) -> Result<(), Fault> {
-        let (patch, Peers { post, keep, block, .. }) = (&self.borders.patches[index], &self.borders.peers);
+        let (patch, Peers { post, keep, block, .. }) =
+            (&self.borders.patches[index], &self.borders.peers);
         let keep = || keep.as_deref().expect("only then is anything kept");
         let header = Header { sweep: self.sweep, part: patch.part, digest: self.digest };
         let (strips, layout) = (&mut *patch.strips.lock(), &self.borders.layout);

@@ -85,7 +85,8 @@ impl History {
 
 impl Catalogue {
     pub fn new(keep: Arc<dyn Keep>) -> Self {
-        let (doubtful, order, doubted_steps, has_failed, has_kept, open, heirs) = Default::default();
+        let (doubtful, order, doubted_steps, has_failed, has_kept, open, heirs) =
+            Default::default();
         Self { keep, doubtful, order, doubted_steps, has_failed, has_kept, open, heirs }
     }
 

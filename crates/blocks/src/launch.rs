@@ -74,7 +74,12 @@ impl Block {
     }
 
     /// Adds the jobs that deepen the halos of a batch's inputs.
-    pub(crate) fn exchange(&mut self, exchange: Arc<Exchange>, fields: &[Field], jobs: &mut Vec<Job>) {
+    pub(crate) fn exchange(
+        &mut self,
+        exchange: Arc<Exchange>,
+        fields: &[Field],
+        jobs: &mut Vec<Job>,
+    ) {
         let (patches, mut received) = (&exchange.borders.patches, Vec::new());
         for is_sent in [true, false] {
             let has_work = |&patch: &usize| {

@@ -66,6 +66,8 @@ pub struct Portion {
 
 // SAFETY: the block keeps the memory of `home` until the batch has ended, and orders all jobs on it.
 unsafe impl Send for Portion {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Portion {}
 
 pub enum Parcel {
     Pack(Portion, usize, Arc<dyn Courier>),
@@ -179,7 +181,8 @@ impl Block {
     /// Adds the jobs that fill a new field's own cells, given the `parcels` of the fields before it.
     pub(crate) fn unpack(&mut self, field: &Field, parcels: &mut usize, jobs: &mut Vec<Job>) {
         let peers = &self.team.as_ref().expect("only one of several has a partner").peers;
-        let (from, portions) = (partner(peers.block, peers.division.blocks()), Portion::all_of(field));
+        let (from, portions) =
+            (partner(peers.block, peers.division.blocks()), Portion::all_of(field));
         let areas = portions.iter().map(|portion| Area::from(&portion.tile));
         let mut order = self.wave(areas, Margin::default());
         order.amends(&mut field.buffer().uses());
@@ -207,7 +210,8 @@ impl Block {
             let (header, ward) = (self.parcel_header(nth), (peers.post.clone(), to));
             let parcel = Parcel::Return(parcels.clone(), nth, header, ward);
             let waits = users.iter().map(|user| Wait::for_end(user.on.clone())).collect();
-            let (errand, progress) = (Errand::Parcel(parcel, Urgency::Reverse, None), self.progress(0));
+            let (errand, progress) =
+                (Errand::Parcel(parcel, Urgency::Reverse, None), self.progress(0));
             jobs.push(Job { errand, progress, waits, turn: 0, end: 1 });
         }
     }

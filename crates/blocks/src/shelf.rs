@@ -154,12 +154,26 @@ impl Block {
 
     /// Spreads the writing over so many forward `steps`, and holds the fields no longer. All blocks
     /// must call this alike, whether or not their slots take anything.
-    pub fn shelve(&mut self, fields: Vec<Field>, slot: Arc<dyn Slot>, courier: Option<Arc<dyn Courier>>, steps: u64) -> Shelving {
+    pub fn shelve(
+        &mut self,
+        fields: Vec<Field>,
+        slot: Arc<dyn Slot>,
+        courier: Option<Arc<dyn Courier>>,
+        steps: u64,
+    ) -> Shelving {
         self.end_shelving();
         let (shelving, batches) = (Shelving::default(), steps as usize / self.tuning.steps[0]);
         let shares = batches.saturating_sub(1);
         let (bands, parcels) = Default::default();
-        self.unwritten = Some(Unwritten { fields, slot, shelving: shelving.clone(), shares, bands, courier, parcels });
+        self.unwritten = Some(Unwritten {
+            fields,
+            slot,
+            shelving: shelving.clone(),
+            shares,
+            bands,
+            courier,
+            parcels,
+        });
         if shares == 0 {
             self.end_shelving();
         }
@@ -203,7 +217,8 @@ impl Block {
         if let Some(team) = &mut self.team {
             // Blocks may have their receipts from different epochs.
             let shapes = receipt.fields.iter().map(|it| (it.layers, it.division, it.halo));
-            team.digest = FxBuildHasher.hash_one((team.digest, Vec::from_iter(shapes), &absence.blocks));
+            team.digest =
+                FxBuildHasher.hash_one((team.digest, Vec::from_iter(shapes), &absence.blocks));
         }
         let mut unpacked = 0;
         for Entry { layers, division, held, vector, halo, checksums } in &receipt.fields {
@@ -278,7 +293,9 @@ impl Block {
         };
         let mut jobs = Vec::from_iter(bands.drain(..bands.len().div_ceil(*shares)).map(write));
         for (field, parcel) in parcels.drain(..parcels.len().div_ceil(*shares)) {
-            jobs.push(self.job_behind(&fields[field], Errand::Parcel(parcel, self.writing(), None)));
+            jobs.push(
+                self.job_behind(&fields[field], Errand::Parcel(parcel, self.writing(), None)),
+            );
         }
         *shares -= 1;
         match *shares {
@@ -326,9 +343,12 @@ impl Unwritten {
             halo: field.deepen(Margin::default()).0,
             checksums: bands.iter().filter(|band| band.field == nth).map(|_| None).collect(),
         };
-        for (courier, (place, field)) in self.courier.iter().cycle().zip(self.fields.iter().enumerate()) {
+        for (courier, (place, field)) in
+            self.courier.iter().cycle().zip(self.fields.iter().enumerate())
+        {
             for portion in Portion::all_of(field) {
-                self.parcels.push((place, Parcel::Pack(portion, self.parcels.len(), courier.clone())));
+                self.parcels
+                    .push((place, Parcel::Pack(portion, self.parcels.len(), courier.clone())));
             }
         }
         let fields = self.fields.iter().enumerate().map(entry).collect();

@@ -53,7 +53,11 @@ impl Allotment {
 
     /// For snapshots, without which a job repeats more steps than it may. They take no more than
     /// payloads would, or than those leave, but do not stop because others have taken space.
-    pub fn for_snapshots(volume: Arc<dyn Volume>, most_bytes: Option<u64>, held_bytes: u64) -> Self {
+    pub fn for_snapshots(
+        volume: Arc<dyn Volume>,
+        most_bytes: Option<u64>,
+        held_bytes: u64,
+    ) -> Self {
         let usual = Self::new(volume, most_bytes, held_bytes);
         let left = usual.volume.free_bytes().min(SPARED_BYTES).saturating_sub(LAST_BYTES);
         let most_bytes = usual.most_bytes.max(left.min(most_bytes.unwrap_or(u64::MAX)));

@@ -1,16 +1,16 @@
-//! The files in which a node's workers keep payloads. They outlast an epoch, so that after a loss
+//! The files in which a node's workers keep payloads, and blocks their snapshots. They outlast an epoch, so that after a loss
 //! the machines that remain still have theirs. They have no names, so no crash leaves one behind.
 
 use super::Node;
 use crate::ScratchFile;
 use ebbtide_controller::ledger::Stamp;
 use ebbtide_protocol::JobId;
-use ebbtide_protocol::orders::Portion;
+use ebbtide_protocol::orders::{Lent, Portion, RunConfig};
 use ebbtide_protocol::timeouts::PAYLOADS_KEPT;
 use ebbtide_store::blocking;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use twox_hash::XxHash3_64;
 
 #[derive(Clone, Default)]
 pub struct Caches(Arc<Mutex<BTreeMap<JobId, Cache>>>);
@@ -18,10 +18,15 @@ pub struct Caches(Arc<Mutex<BTreeMap<JobId, Cache>>>);
 #[derive(Default)]
 struct Cache {
     epoch: Stamp,
-    /// By the ranks of their workers.
-    files: BTreeMap<Vec<u32>, Box<dyn ScratchFile>>,
+    /// By the ranks of their workers, and a block's by its plan too.
+    files: BTreeMap<(Vec<u32>, Option<u64>), Files>,
     /// A worker has found a fault here. The disk may be to blame, so the job does without it.
     is_barred: bool,
+}
+
+struct Files {
+    payloads: Box<dyn ScratchFile>,
+    snapshots: Option<Box<dyn ScratchFile>>,
 }
 
 /// How an epoch ended on one node.
@@ -32,26 +37,33 @@ pub enum Ending {
 }
 
 impl Caches {
-    /// A file for each of an epoch's workers.
+    /// The files for each of an epoch's workers.
     pub fn lend<'a>(
         &self,
         node: &Node,
-        (job, epoch): (JobId, Stamp),
+        (&RunConfig { job, ref plan, .. }, epoch): (&RunConfig, Stamp),
         workers: impl Iterator<Item = &'a Portion>,
         ending: impl Future<Output = Ending> + Send + 'static,
-    ) -> Vec<Option<PathBuf>> {
+    ) -> Vec<Option<Lent>> {
         tokio::spawn(self.clone().take_back(job, epoch, ending));
         let mut caches = self.0.lock().unwrap();
         let cache = caches.entry(job).or_default();
         let mut older = std::mem::take(&mut cache.files);
         cache.epoch = epoch;
         let lend = |portion: &Portion| {
-            let ranks = Vec::from_iter(portion.pieces.keys().copied());
-            let new = || node.host.cache_file().ok().filter(|_| !cache.is_barred);
-            // A block reads no halos of an earlier epoch, and must not wait while they are freed.
-            let file =
-                if portion.area.is_some() { new() } else { older.remove(&ranks).or_else(new) }?;
-            Some(cache.files.entry(ranks).or_insert(file).path())
+            // A block has no use for those of another plan, and must not wait while they are freed.
+            let plan = portion.area.as_ref().map(|_| XxHash3_64::oneshot(plan));
+            let key = (Vec::from_iter(portion.pieces.keys().copied()), plan);
+            let new = || {
+                let payloads = node.host.cache_file().ok().filter(|_| !cache.is_barred)?;
+                Some(Files { payloads, snapshots: plan.and_then(|_| node.host.shelf_file().ok()) })
+            };
+            let files = older.remove(&key).or_else(new)?;
+            let Files { payloads, snapshots } = cache.files.entry(key).or_insert(files);
+            Some(Lent {
+                payloads: payloads.path(),
+                snapshots: snapshots.as_ref().map(|it| it.path()),
+            })
         };
         let paths = workers.map(lend).collect();
         tokio::spawn(async move { blocking(|| drop(older)) });

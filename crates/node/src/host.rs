@@ -68,6 +68,11 @@ pub trait Host: Send + Sync {
     fn cache_file(&self) -> Result<Box<dyn ScratchFile>> {
         self.scratch_file()
     }
+
+    /// The same for a block's snapshots.
+    fn shelf_file(&self) -> Result<Box<dyn ScratchFile>> {
+        self.scratch_file()
+    }
     /// The time since 1970. Nothing that is promised depends on it.
     fn wall_clock(&self) -> Duration;
     fn random(&self) -> u64;

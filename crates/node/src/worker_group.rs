@@ -395,7 +395,7 @@ impl WorkerGroup {
         let count = Unnamed::in_memory()?;
         let count = self.count.get_or_init(|| count).path();
         let caches =
-            node.caches.lend(node, (config.job, self.epoch), portions.values(), self.ending());
+            node.caches.lend(node, (&config, self.epoch), portions.values(), self.ending());
         let workers = portions.into_iter().zip(writers);
         for ((handle, cache), ((worker, portion), writers)) in
             handles.iter().zip(caches).zip(workers)

@@ -312,10 +312,18 @@ pub struct Assignment {
     pub writers: BTreeMap<Boundary, Vec<Rank>>,
     /// Each input, and the file that holds its elements.
     pub inputs: Arrays<PathBuf>,
-    /// The file for kept payloads. With `None`, the worker does without the disk where it can.
-    pub cache: Option<PathBuf>,
+    /// With `None`, the worker does without the disk where it can.
+    pub cache: Option<Lent>,
     /// A file in memory, in which the job's workers on this node count the rows that they record.
     pub count: PathBuf,
+}
+
+/// The node's files for a worker, in which an earlier epoch may have left something.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Lent {
+    pub payloads: PathBuf,
+    /// Only a block's outlast the worker.
+    pub snapshots: Option<PathBuf>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

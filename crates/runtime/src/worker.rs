@@ -39,7 +39,7 @@ pub struct Setup {
     pub disk: Arc<dyn Disk>,
     /// Where payloads are kept, if anywhere. An earlier epoch may have left some there.
     pub payloads: Option<Arc<dyn Volume>>,
-    /// An empty volume for snapshots, if there is one.
+    /// The same for snapshots, which only a block finds again.
     pub snapshots: Option<Arc<dyn Volume>>,
     /// The bytes of rows that have gone to disk, which all the job's workers on a machine add to.
     pub parts_bytes: Arc<dyn SharedCount>,
@@ -133,14 +133,19 @@ impl Worker {
         // What earlier epochs have left a block is part of its room.
         let held = payloads.iter().chain(&snapshots).filter(|_| links.is_some());
         let held_bytes = held.map(|volume| volume.held_bytes()).sum();
-        let shelves =
-            snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, disk_bytes, held_bytes)));
+        let shelves = snapshots
+            .map(|volume| Arc::new(Allotment::for_snapshots(volume, disk_bytes, held_bytes)));
         let halos = (plan.keeps_payloads && links.is_some()).then(|| {
             let share = pieces[0].load.bytes as f64 / plan.total_bytes as f64;
             let disk_bytes = disk_bytes.map(|all| (share * all as f64) as u64);
             let Keeping { volume, disk_bytes, .. } =
                 keeping(plan, &pieces, payloads.clone(), disk_bytes);
-            Arc::new(rank::KeptHalos::new(volume, disk_bytes, held_bytes, identity(plan, &pieces[0])))
+            Arc::new(rank::KeptHalos::new(
+                volume,
+                disk_bytes,
+                held_bytes,
+                identity(plan, &pieces[0]),
+            ))
         });
         let copies = halos.clone().zip(links.clone()).filter(|_| plan.disk_snapshots > 0);
         let copies = copies.map(|(log, links)| {

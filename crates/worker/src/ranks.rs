@@ -118,8 +118,12 @@ pub(super) fn run(
     let inputs = inputs.iter().map(|(name, (input, path))| {
         Ok((name.clone(), open_input(input, File::open(path).at(path.display())?)))
     });
-    let cache = cache.as_ref().and_then(|at| File::options().read(true).write(true).open(at).ok());
-    let shelves = cache.as_ref().and_then(|_| tempfile::tempfile_in(&settings.scratch).ok());
+    let shelves = cache.as_ref().and_then(|lent| match &lent.snapshots {
+        // The lock comes once the last epoch's worker can write nothing more to either file.
+        Some(at) => open_lent(at).filter(|file| file.lock().is_ok()),
+        None => tempfile::tempfile_in(&settings.scratch).ok(),
+    });
+    let cache = cache.as_ref().and_then(|lent| open_lent(&lent.payloads));
     let disk = Arc::new(comm::FileDisk::new(settings.scratch.clone()));
     let resources = Resources {
         inputs: inputs.collect::<Result<_>>()?,
@@ -178,6 +182,10 @@ pub(super) fn run(
         link.send(&holder.ending(ending));
     });
     Ok(())
+}
+
+fn open_lent(path: &Path) -> Option<File> {
+    File::options().read(true).write(true).open(path).ok()
 }
 
 /// Left alone, each thread's heap grows a page at a time, under a lock that all of them share.

@@ -61,6 +61,8 @@ pub struct Workers {
     ports: u16,
     pub files: Vec<Vec<u8>>,
     pub caches: Vec<Arc<MemoryVolume>>,
+    /// The same for blocks' snapshots.
+    pub shelves: Vec<Arc<MemoryVolume>>,
     /// Whether they are spared their random troubles.
     pub are_caches_sound: bool,
 }
@@ -141,6 +143,12 @@ pub fn cache_file(network: &Network) -> Box<dyn ScratchFile> {
     let caches = &mut network.shared().workers.caches;
     caches.push(Arc::default());
     Box::new(File(network.clone(), caches.len() - 1))
+}
+
+pub fn shelf_file(network: &Network) -> Box<dyn ScratchFile> {
+    let shelves = &mut network.shared().workers.shelves;
+    shelves.push(Arc::default());
+    Box::new(File(network.clone(), shelves.len() - 1))
 }
 
 fn number(path: &Path) -> usize {
@@ -329,9 +337,10 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
     network.shared().workers.check_that_all_fit(machine);
     let mut peers: Vec<_> = (0..).zip(&assignment.config.peers).map(Peer::new).collect();
     peers.remove(me as usize);
-    let cache = assignment.cache.as_deref().map(number);
-    let cache = cache.map(|number| network.shared().workers.caches[number].clone());
-    let snapshots = cache.as_ref().map(|_| Arc::<MemoryVolume>::default());
+    let lent = assignment.cache.as_ref();
+    let cache = lent.map(|lent| network.shared().workers.caches[number(&lent.payloads)].clone());
+    let shelf = |path: &Path| network.shared().workers.shelves[number(path)].clone();
+    let snapshots = lent.map(|lent| lent.snapshots.as_deref().map(shelf).unwrap_or_default());
     let resources = Resources {
         inputs: inputs(&network, &assignment),
         transport: port.clone(),

@@ -268,6 +268,10 @@ impl Host for Surroundings {
         Ok(worker::cache_file(&self.network))
     }
 
+    fn shelf_file(&self) -> ebbtide_protocol::Result<Box<dyn ScratchFile>> {
+        Ok(worker::shelf_file(&self.network))
+    }
+
     fn wall_clock(&self) -> Duration {
         let error_s = self.network.shared().clock_errors_s[self.machine];
         now() + Duration::from_secs((1_800_000_000 + error_s) as u64)

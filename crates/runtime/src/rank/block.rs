@@ -26,11 +26,12 @@ pub use stored::{read, write};
 use super::engine::{Engine, Failure, Fields};
 use super::shelf::{Rows, Unlabelled};
 use super::{Counters, Stop, Surroundings};
-use crate::{Boundary, Piece};
 use crate::code::{FieldWork, SWEEP_TURNS, part_in};
+use crate::{Boundary, Piece};
 use awaited::Awaited;
 use ebbtide_blocks::{
-    Absence, Area, Block, Cells, DivisionId, Fault, Field, Milestone, Operand, Peers, Receipt, Tuning,
+    Absence, Area, Block, Cells, DivisionId, Fault, Field, Milestone, Operand, Peers, Receipt,
+    Tuning,
 };
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Array, Frame, Rank, selection_runs};
@@ -370,11 +371,22 @@ impl Fields for OnBlock {
         self.end_testament(boundary, false)
     }
 
-    fn inherit(&mut self, testament: Testament, heirs: &[usize], from: Boundary) -> Result<(), Fault> {
+    fn inherit(
+        &mut self,
+        testament: Testament,
+        heirs: &[usize],
+        from: Boundary,
+    ) -> Result<(), Fault> {
         self.follow_testament(testament, heirs, from)
     }
 
-    fn unshelve(&mut self, step: u64, receipt: &Receipt, rows: Rows, absence: Absence) -> Result<Vec<Array>, Fault> {
+    fn unshelve(
+        &mut self,
+        step: u64,
+        receipt: &Receipt,
+        rows: Rows,
+        absence: Absence,
+    ) -> Result<Vec<Array>, Fault> {
         let fields = self.engine.unshelve(receipt, Arc::new(rows), absence)?;
         self.engine.bring_for_repeat(step, &fields);
         self.keep_up();

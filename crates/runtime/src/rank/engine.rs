@@ -141,13 +141,24 @@ pub trait Fields {
     fn await_shelving(&mut self, position: u64) -> Result<Vec<Unlabelled>, Fault>;
 
     /// For the state before a step. It only queues the reading, so damage shows later.
-    fn unshelve(&mut self, step: u64, receipt: &Receipt, rows: Rows, absence: Absence) -> Result<Vec<Array>, Fault>;
+    fn unshelve(
+        &mut self,
+        step: u64,
+        receipt: &Receipt,
+        rows: Rows,
+        absence: Absence,
+    ) -> Result<Vec<Array>, Fault>;
 
     /// Follows the end of a save, and leaves a testament for its boundary.
     fn bequeath(&mut self, boundary: Boundary) -> Result<(), Fault>;
 
     /// Comes before any step of an epoch that resumes `from` a testament's boundary.
-    fn inherit(&mut self, testament: Testament, heirs: &[usize], from: Boundary) -> Result<(), Fault>;
+    fn inherit(
+        &mut self,
+        testament: Testament,
+        heirs: &[usize],
+        from: Boundary,
+    ) -> Result<(), Fault>;
 }
 
 /// The engine of a plain rank, whose machine does all work at once.

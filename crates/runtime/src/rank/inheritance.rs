@@ -6,10 +6,10 @@
 
 mod verdict;
 
+use super::Stop;
 use super::block::{Copies, Holding, Links, Testament};
 use super::shelf::Sealed;
 use super::timeline::Timeline;
-use super::Stop;
 use crate::{Boundary, PhasePlan};
 use ebbtide_blocks::Memoir;
 use ebbtide_comm::{Extent, Index};
@@ -38,7 +38,11 @@ enum Gift {
 
 impl Timeline {
     /// Comes once the checkpoint has been read, if there is one.
-    pub async fn inherit(&mut self, from: Option<Boundary>, plans: &[PhasePlan]) -> Result<(), Stop> {
+    pub async fn inherit(
+        &mut self,
+        from: Option<Boundary>,
+        plans: &[PhasePlan],
+    ) -> Result<(), Stop> {
         let around = self.machine.around.clone();
         if let Some((copies, links)) = around.copies.as_ref().zip(around.links.as_ref()) {
             if let Some(from) = from {
@@ -96,7 +100,8 @@ impl Timeline {
             let label = label.is_some_and(|id| id <= newest);
             Has { label, rows: label && has_rows, copy: copy.is_some_and(|(id, _)| id <= newest) }
         };
-        let claim = Claim::new(testament.as_ref().map(|it| it.memoir.digest), places.iter().map(has));
+        let claim =
+            Claim::new(testament.as_ref().map(|it| it.memoir.digest), places.iter().map(has));
         let Some(verdict) = Verdict::of(&links.gather(claim).await.ok_or(Stop::Halted)?) else {
             return Ok(false);
         };

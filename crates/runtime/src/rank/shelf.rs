@@ -137,7 +137,8 @@ impl Shelved {
 
     /// Whether an inherited state, or the loop's first, is less than two stretches before this one.
     pub fn leads_to(&self, state: u64, disk: DiskLevel) -> bool {
-        let is_held = |nth: usize| nth == 0 || self.inherited.get(nth - 1).is_some_and(Option::is_some);
+        let is_held =
+            |nth: usize| nth == 0 || self.inherited.get(nth - 1).is_some_and(Option::is_some);
         let last = state.checked_div(disk.period).filter(|_| !self.inherited.is_empty());
         last.is_some_and(|last| is_held(last as usize) || is_held(last as usize - 1))
     }
@@ -285,9 +286,13 @@ impl Timeline {
         let receipt = state.receipt.as_ref().map(|receipt| (receipt.parcels, receipt.division()));
         let shipped = state.shipment.take().zip(receipt).zip(machine.around.copies.as_ref());
         let overflow = write(allotment, &slot, state)?;
-        if let Some(((shipment, (parcels, division)), copies)) = shipped.filter(|_| overflow.is_none()) {
+        if let Some(((shipment, (parcels, division)), copies)) =
+            shipped.filter(|_| overflow.is_none())
+        {
             shipment.end(parcels, division);
-            copies.estate.change(shipment.slot, |it| (it.label, it.has_rows) = (Some(division), true));
+            copies
+                .estate
+                .change(shipment.slot, |it| (it.label, it.has_rows) = (Some(division), true));
         }
         shelf.overflows.extend(overflow.map(|overflow| (slot.start, overflow)));
         let shelved = &mut trails[phase].shelved;

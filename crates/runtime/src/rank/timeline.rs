@@ -200,7 +200,8 @@ impl Timeline {
             Some(resumed) => resumed,
             None => self.turn(phase, code, plan).await?,
         };
-        let (initial, loadable) = (self.fixed(&phase.initial), self.loadable(self.trails.len() - 1, plan));
+        let (initial, loadable) =
+            (self.fixed(&phase.initial), self.loadable(self.trails.len() - 1, plan));
         let (states, trail) = (initial.len(), self.trail());
         trail.snapshots[0].values = initial;
         trail.cursor.turn(trail.steps + u64::from(last.is_none()), loadable);

@@ -65,6 +65,8 @@ impl Shelf {
     /// Loses the other checkpoints.
     pub fn retain(&self, kept: &[Boundary]) {
         self.moving.lock().unwrap().retain(|boundary, _| kept.contains(boundary));
+        let is_kept = |stage: usize| kept.iter().any(|&at| self.plan.stage(at) == stage);
+        self.fixed.lock().unwrap().retain(|&(stage, _), _| is_kept(stage));
     }
 
     fn all(&self) -> Vec<Boundary> {

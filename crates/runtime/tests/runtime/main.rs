@@ -26,6 +26,7 @@ mod shelves;
 mod slides;
 mod sub_steps;
 mod sums;
+mod survivors;
 mod windows;
 
 use ebbtide_ir::Program;

@@ -110,7 +110,12 @@ struct Letter {
 impl Letter {
     /// After a frame's channel and length, and a header's batch, comes its part.
     fn is_round(&self) -> bool {
-        self.frame.get(20..28) == Some(&[0xff; 8])
+        self.is_the_engines() && self.frame.get(20..28) == Some(&[0xff; 8])
+    }
+
+    /// All others rely on their order.
+    fn is_the_engines(&self) -> bool {
+        self.frame[0] == 1
     }
 }
 
@@ -175,7 +180,7 @@ pub fn withholding_from(
     let handles = Vec::from_iter(workers.iter().map(Worker::checkpoints));
     while !workers.is_empty() {
         shelf.inspect(|shelf| shelf.tend(&handles));
-        let moved = workers.iter().filter(|worker| worker.step(0)).count();
+        let mut moved = workers.iter().filter(|worker| worker.step(0)).count();
         for worker in workers.extract_if(.., |worker| worker.is_finished()) {
             match worker.finish() {
                 Ok(share) => shares.push(share),
@@ -183,6 +188,10 @@ pub fn withholding_from(
             }
         }
         for letter in post.lock().unwrap().drain(..) {
+            if !letter.is_the_engines() {
+                moved += receivers[letter.to.0 as usize].receive(letter.from, &letter.frame);
+                continue;
+            }
             let is_late = letter.is_round() && u64::from(letter.from.0) == late;
             if is_late { &mut withheld } else { &mut travelling }.push(letter);
         }

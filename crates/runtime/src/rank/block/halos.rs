@@ -26,7 +26,12 @@ pub struct KeptHalos {
 
 impl KeptHalos {
     /// It goes on after the root, if the volume has one. `held_bytes` are what earlier epochs have left.
-    pub fn new(volume: Option<Arc<dyn Volume>>, most_bytes: Option<u64>, held_bytes: u64, identity: u64) -> Self {
+    pub fn new(
+        volume: Option<Arc<dyn Volume>>,
+        most_bytes: Option<u64>,
+        held_bytes: u64,
+        identity: u64,
+    ) -> Self {
         let allotment = volume.map(|volume| Allotment::new(volume, most_bytes, held_bytes));
         let this = Self { allotment, identity, written: None.into(), notes: Mutex::default() };
         let end = this.root().map_or(HEAD_BYTES as u64, |root| root.offset + root.len as u64);
@@ -48,7 +53,8 @@ impl KeptHalos {
         let (checksum, rest) = head.split_first_chunk_mut().expect("it is longer");
         postcard::to_slice(&root, rest).expect("it has room");
         *checksum = self.checksum(rest);
-        let is_wanted = |it: &&Allotment| !it.has_given_way() && (root.is_some() || self.root().is_some());
+        let is_wanted =
+            |it: &&Allotment| !it.has_given_way() && (root.is_some() || self.root().is_some());
         self.allotment.iter().filter(is_wanted).for_each(|it| _ = it.volume.write(0, &head));
     }
 

@@ -73,11 +73,16 @@ impl Links {
         Some(all.into_values().collect())
     }
 
-    async fn join<T: Serialize + DeserializeOwned>(&self, mut all: T, add: fn(&mut T, T)) -> Option<T> {
+    async fn join<T: Serialize + DeserializeOwned>(
+        &self,
+        mut all: T,
+        add: fn(&mut T, T),
+    ) -> Option<T> {
         let first = (CHILDREN * self.block + 1) as usize;
         let children = first..(self.blocks as usize).min(first + CHILDREN as usize);
         let encode = |all: &T| postcard::to_stdvec(all).expect("a vector can grow");
-        let decode = |message: Vec<u8>| postcard::from_bytes(&message).expect("all blocks ask alike");
+        let decode =
+            |message: Vec<u8>| postcard::from_bytes(&message).expect("all blocks ask alike");
         for child in children.clone() {
             add(&mut all, decode(self.receive(child).await?));
         }

@@ -60,13 +60,19 @@ impl Verdict {
             };
             let has = Vec::from_iter(states.iter_mut().map(|it| it as _).enumerate().map(next));
             let without = Vec::from_iter((0..blocks).filter(|&block| !has[block].rows));
-            let is_held = has[donor].label && without.iter().all(|&it| has[partner(it, blocks)].copy);
+            let is_held =
+                has[donor].label && without.iter().all(|&it| has[partner(it, blocks)].copy);
             for &block in without.iter().filter(|&&block| is_held && !has[block].label) {
                 unlabelled[block].push(state);
             }
             absent.push(is_held.then(|| without.into()));
         }
-        Some(Self { heirs: (0..blocks).filter(|&it| is_heir(it)).collect(), donor, absent, unlabelled })
+        Some(Self {
+            heirs: (0..blocks).filter(|&it| is_heir(it)).collect(),
+            donor,
+            absent,
+            unlabelled,
+        })
     }
 
     /// The blocks that the donor gives anything, each with the states whose labels it lacks.
