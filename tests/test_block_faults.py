@@ -97,3 +97,25 @@ def test_blocks_leave_a_drained_machine_and_grow_onto_it_again(three, desk):
     three.ask("drain", drained, undo=True)
     assert (after["machines"], job.resumed(after)["machines"]) == (2, 3)
     assert checksum_of_a_long_job(job) == unbroken
+
+
+def test_a_spare_takes_a_lost_blocks_seat_and_no_step_is_swept_again(
+    tmp_path, desk, inputs, unbroken
+):
+    four = Cluster(tmp_path / "cluster", 4)
+    try:
+        plan = four.ask("plan", "coastal", inputs, machines=3, **JOB)
+        job = submit(four, inputs)
+        before = job.checkpointed("reverse")
+        lost = before["nodes"][1]
+        four.nodes[lost].destroy()
+        after = job.resumed(before, without=lost)
+        assert (after["machines"], job.checksum()) == (3, unbroken)
+        result = four.ask("result", job.id, out=desk.out)
+    finally:
+        four.down()
+    # A sweep from the anchors would repeat all of these once more, and over the network.
+    left = 12_000 - after["resumed_from"]["reversed_steps"]
+    print(plan, result, left)
+    assert result["recomputed_steps"] < plan["recomputed_steps"] + left / 10
+    assert result["offline_steps"] > 0.9 * left

@@ -140,12 +140,8 @@ impl Worker {
             let disk_bytes = disk_bytes.map(|all| (share * all as f64) as u64);
             let Keeping { volume, disk_bytes, .. } =
                 keeping(plan, &pieces, payloads.clone(), disk_bytes);
-            Arc::new(rank::KeptHalos::new(
-                volume,
-                disk_bytes,
-                held_bytes,
-                identity(plan, &pieces[0]),
-            ))
+            let sizes = [held_bytes, plan.shelf_bytes(pieces[0].snapshot_bytes.iter().copied())];
+            Arc::new(rank::KeptHalos::new(volume, disk_bytes, sizes, identity(plan, &pieces[0])))
         });
         let copies = halos.clone().zip(links.clone()).filter(|_| plan.disk_snapshots > 0);
         let copies = copies.map(|(log, links)| {

@@ -13,6 +13,8 @@ use std::time::Duration;
 const ROOMY: [u64; 2] = [6000, 100];
 const CRAMPED: [u64; 2] = [3000, 50];
 const BRIEF: [u64; 2] = [400, 50];
+/// With snapshots on disk.
+const SHELVED: [u64; 2] = [1500, 24];
 /// With room for its borders to slide.
 const UNCRAMPED: [u64; 2] = [400, u64::MAX];
 
@@ -20,12 +22,14 @@ pub const DEAR: [(&str, fn()); 2] = [
     ("dear anchors", || a_loss_adds_few_repeats(CRAMPED)),
     ("dear second loss", || so_does_another_as_the_first_machine_wakes(CRAMPED)),
 ];
-pub const SCENES: [(&str, fn()); 7] = [
+pub const SCENES: [(&str, fn()); 9] = [
     ("anchors", || a_loss_adds_few_repeats(ROOMY)),
     ("second loss", || so_does_another_as_the_first_machine_wakes(ROOMY)),
     ("damaged anchors", anchors_that_are_damaged_in_every_copy_cost_only_time),
     ("damaged halos", a_damaged_halo_is_never_used),
     ("old halos", blocks_resume_with_no_old_halos_to_clear),
+    ("survivors", survivors_keep_their_work),
+    ("heirs", any_losses_leave_heirs_the_same_bits),
     ("loss in a move", a_machine_may_be_lost_while_another_is_left),
     ("loss in a slide", a_machine_may_be_lost_while_the_borders_slide),
 ];
@@ -47,26 +51,37 @@ fn so_does_another_as_the_first_machine_wakes(size: [u64; 2]) {
 
 fn anchors_that_are_damaged_in_every_copy_cost_only_time() {
     let mut job = Reversal::new(ROOMY);
-    let folder = |path: &String| {
-        let (lease, serial) = path.split_once('/')?.0.split_once('-')?;
-        u64::from_str_radix(lease, 16).ok().zip(u64::from_str_radix(serial, 16).ok())
-    };
-    let disks = job.user.disks.iter();
-    let newest = disks.filter_map(|it| it.state().contents.files.keys().filter_map(folder).max());
-    let (epoch, last) = newest.max().unwrap();
-    for disk in &job.user.disks {
-        let contents = &mut disk.state().contents;
-        let is_old = |(lease, serial)| lease == epoch && serial < 3 * last / 4;
-        for path in Vec::from_iter(contents.files.keys().cloned()) {
-            if folder(&path).is_some_and(is_old) {
-                contents.damage_file(|it| it == path);
-            }
-        }
-    }
+    job.damage_anchors();
     job.storm.begin(Fault::KillWorker);
     let Status { recoveries, resumed_from, .. } = job.finish().0;
     assert!((2..=32).contains(&recoveries), "{recoveries} recoveries");
     assert!(resumed_from.unwrap().reversed_steps > 0, "the reversed steps were given up");
+}
+
+/// It would stumble over the anchors, if it needed any.
+fn survivors_keep_their_work() {
+    let mut job = Reversal::with_sound_disks(SHELVED);
+    job.come_to(job.steps / 2 + chance::below(job.steps as usize) as u64);
+    job.damage_anchors();
+    match chance::below(3) {
+        0 => job.storm.begin(Fault::KillWorker),
+        fault => job.lose([Fault::Crash, Fault::Leave][fault - 1]),
+    }
+    let (steps, (status, repeats)) = (job.steps, job.finish());
+    assert_eq!(status.recoveries, 1);
+    assert!(repeats < steps * 9 / 8, "{repeats} repeats");
+}
+
+fn any_losses_leave_heirs_the_same_bits() {
+    let mut job = Reversal::with_sound_disks(SHELVED);
+    let mut done = 0;
+    for _ in 0..3 {
+        done += chance::below(job.steps as usize / 2) as u64;
+        job.come_to(done);
+        job.lose([Fault::Crash, Fault::Pause, Fault::Leave][chance::below(3)]);
+        job.storm.relent();
+    }
+    job.finish();
 }
 
 fn a_damaged_halo_is_never_used() {
@@ -165,6 +180,44 @@ impl Reversal {
         (job, [victim, other])
     }
 
+    /// Its machines' speeds swing, so its cuts slide.
+    fn with_sound_disks(size: [u64; 2]) -> Self {
+        let job = Self::submit(size);
+        job.storm.world.network.shared().workers.are_caches_sound = true;
+        job
+    }
+
+    /// Waits for a checkpoint after so many steps of both passes.
+    fn come_to(&mut self, steps: u64) {
+        // The whole first pass is longer than one wait may be.
+        for done in (1..=10).map(|tenth| tenth * steps / 10) {
+            until(&mut self.storm, &self.user, self.job, move |status| {
+                status.checkpoint.is_some_and(|at| at.forward_steps + at.reversed_steps > done)
+            });
+        }
+    }
+
+    /// In every copy.
+    fn damage_anchors(&mut self) {
+        let folder = |path: &String| {
+            let (lease, serial) = path.split_once('/')?.0.split_once('-')?;
+            u64::from_str_radix(lease, 16).ok().zip(u64::from_str_radix(serial, 16).ok())
+        };
+        let disks = self.user.disks.iter();
+        let newest =
+            disks.filter_map(|it| it.state().contents.files.keys().filter_map(folder).max());
+        let (epoch, last) = newest.max().unwrap();
+        for disk in &self.user.disks {
+            let contents = &mut disk.state().contents;
+            let is_old = |(lease, serial)| lease == epoch && serial < 3 * last / 4;
+            for path in Vec::from_iter(contents.files.keys().cloned()) {
+                if folder(&path).is_some_and(is_old) {
+                    contents.damage_file(|it| it == path);
+                }
+            }
+        }
+    }
+
     fn lose_soon(&mut self, victim: usize, after: Duration) {
         self.storm.pass((after + chance::millis(0..1000)).saturating_sub(now()));
         self.storm.hold([Fault::Crash, Fault::Pause][chance::below(2)](victim));
@@ -172,12 +225,7 @@ impl Reversal {
     }
 
     fn turned(mut self) -> Self {
-        // The whole first pass is longer than one wait may be.
-        for done in (1..=10).map(|tenth| tenth * self.steps / 10) {
-            until(&mut self.storm, &self.user, self.job, move |status| {
-                status.checkpoint.is_some_and(|at| at.forward_steps + at.reversed_steps > done)
-            });
-        }
+        self.come_to(self.steps);
         self
     }
 

@@ -19,6 +19,8 @@ struct Site<'a> {
     dice: Dice,
     /// Whether the blocks' speeds swing, so that their cuts slide.
     swings: bool,
+    /// Checkpoints are tended once in so many turns.
+    rarity: u64,
     /// By block, the repeats of the last epoch that needed no network.
     offline_steps: Vec<u64>,
 }
@@ -37,7 +39,16 @@ impl<'a> Site<'a> {
         job.plan.keeps_payloads = true;
         let (store, disks) = (Shelf::for_blocks(&job), (0..blocks).map(|_| Default::default()));
         let (dice, offline_steps) = (Dice::new(seed, 3), Vec::new());
-        Self { case, job, store, disks: disks.collect(), dice, swings: false, offline_steps }
+        Self {
+            case,
+            job,
+            store,
+            disks: disks.collect(),
+            dice,
+            swings: false,
+            rarity: 40,
+            offline_steps,
+        }
     }
 
     fn lose(&mut self, block: usize) {
@@ -47,7 +58,7 @@ impl<'a> Site<'a> {
     /// Resumes from the last checkpoint, with no anchors. It is cut off once a checkpoint has come so
     /// many steps into both passes, and the blocks have gone on for so many turns.
     fn epoch(&mut self, (steps, mut turns): (u64, u64)) -> Result<Option<Outcome>, Error> {
-        let Self { case, job, store, disks, dice, swings, .. } = self;
+        let Self { case, job, store, disks, dice, swings, rarity, .. } = self;
         let volumes =
             |nth: usize| disks.iter().map(|it| it[nth].clone() as Arc<dyn Volume>).collect();
         let cache = Some(env!("CARGO_TARGET_TMPDIR").into());
@@ -65,7 +76,7 @@ impl<'a> Site<'a> {
             if store.complete().last().is_some_and(|&at| done(job.plan.progress_at(at)) >= steps) {
                 let Some(left) = turns.checked_sub(1) else { return Ok(None) };
                 turns = left;
-            } else if dice.below(40) == 0 {
+            } else if dice.below(*rarity) == 0 {
                 store.tend(&handles);
             }
             for (block, worker) in workers.iter().enumerate().filter(|_| *swings) {
@@ -102,6 +113,30 @@ fn a_loss_repeats_only_the_stretches_that_were_in_memory() {
         let offline = site.offline_steps.iter().filter(|&&steps| steps > 600).count();
         assert_eq!(offline, 4 - lost.len(), "{:?}", site.offline_steps);
     }
+}
+
+#[test]
+fn halos_that_fill_their_room_leave_some_for_the_copies() {
+    let case = Model::plain([60, 90], 960).case();
+    let (expected, case) = (bits(&case.outcome().unwrap()), case.compiled());
+    let mut site = Site::new(&case, 2, [27, 48], 0);
+    (site.job.plan.disk_bytes, site.rarity) =
+        (Some(std::env::var("DISKB").map_or(4 << 20, |it| it.parse().unwrap())), 400);
+    site.epoch((1000, 0)).unwrap();
+    let taken = |disks: &[Arc<MemoryVolume>; 2]| {
+        disks.iter().map(|it| it.bytes().len() as u64).sum::<u64>()
+    };
+    assert!(
+        site.disks.iter().map(taken).sum::<u64>()
+            <= std::env::var("DISKB").map_or(4 << 20, |it| it.parse().unwrap())
+    );
+    eprintln!("{:?}", Vec::from_iter(site.disks.iter().flatten().map(|it| it.bytes().len())));
+    site.lose(1);
+    let outcome = site.finish();
+    assert_eq!(bits(&outcome), expected);
+    eprintln!("{:?} {}", outcome.statistics, site.job.plan);
+    assert!(outcome.statistics.recomputed_steps <= site.job.plan.recomputed_steps + 3 * 48);
+    assert!((1..700).contains(&outcome.statistics.offline_steps), "{:?}", outcome.statistics);
 }
 
 #[test]

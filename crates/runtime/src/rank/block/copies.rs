@@ -94,7 +94,9 @@ impl Copies {
     }
 
     pub fn open(&self) {
-        self.links.trays.change(|held| held.is_open = true);
+        // Only to time what copies cost on real machines: see `journal/snapshots-with-a-partner.md`.
+        let is_off = std::env::var_os("EBBTIDE_NO_COPIES").is_some();
+        self.links.trays.change(|held| (held.is_open, held.is_partner_full) = (true, is_off));
     }
 
     /// Comes before a slot is written. Whatever it had, here or as a copy, is no longer used.
@@ -140,7 +142,7 @@ impl Copies {
                 let arrived = self.arrived.lock().remove(&slot).unwrap_or_default();
                 if parcels.is_some_and(|count| arrived.keys().copied().eq(0..count))
                     && let extents = Vec::from_iter(arrived.into_values())
-                    && let Ok(list) = Extent::encode(&*self.estate.log, &extents)
+                    && let Ok(list) = Extent::encode(&self.estate.log.reserve(), &extents)
                 {
                     self.estate.change(slot, |holding| holding.copy = Some((division, list)));
                 }

@@ -63,7 +63,7 @@ impl Estate {
 
     pub fn testament(&self, boundary: Boundary) -> Option<Testament> {
         let root = self.root.lock();
-        root.testaments.iter().rfind(|(at, _)| *at == boundary)?.1.decode(&*self.log).ok()
+        root.testaments.iter().rfind(|(at, _)| *at == boundary)?.1.decode(&self.log.reserve()).ok()
     }
 
     /// With `is_only`, it replaces all others.
@@ -71,31 +71,31 @@ impl Estate {
         let root = &mut *self.root.lock();
         let kept = if is_only { 0 } else { TESTAMENTS - 1 };
         root.testaments.drain(..root.testaments.len().saturating_sub(kept));
-        root.testaments.extend(Extent::encode(&*self.log, testament).map(|it| (boundary, it)));
+        root.testaments
+            .extend(Extent::encode(&self.log.reserve(), testament).map(|it| (boundary, it)));
         self.commit(root);
     }
 
     pub fn holding(&self, slot: u64) -> Holding {
-        self.root.lock().slots.get(slot, &*self.log).ok().flatten().unwrap_or_default()
+        self.root.lock().slots.get(slot, &self.log.reserve()).ok().flatten().unwrap_or_default()
     }
 
     pub fn change(&self, slot: u64, change: impl FnOnce(&mut Holding)) {
         let root = &mut *self.root.lock();
-        let before = root.slots.get(slot, &*self.log).ok().flatten().unwrap_or_default();
+        let before = root.slots.get(slot, &self.log.reserve()).ok().flatten().unwrap_or_default();
         let mut after = before.clone();
         change(&mut after);
         if after != before {
-            _ = root.slots.insert(slot, after, &*self.log);
+            _ = root.slots.insert(slot, after, &self.log.reserve());
             self.commit(root);
         }
     }
 
-    /// Copies take at most a quarter of the log's room, since halos spare every job time.
     pub fn keep_parcel(&self, parcel: &[u8]) -> io::Result<Extent> {
         let copied_bytes = &mut self.root.lock().copied_bytes;
         *copied_bytes += parcel.len() as u64;
-        match *copied_bytes <= self.log.most_bytes() / 4 {
-            true => Extent::write(&*self.log, parcel),
+        match self.log.takes_copies(*copied_bytes) {
+            true => Extent::write(&self.log.reserve(), parcel),
             false => Err(io::ErrorKind::StorageFull.into()),
         }
     }
@@ -103,14 +103,14 @@ impl Estate {
     /// The ward's.
     pub fn parcels(&self, slot: u64) -> io::Result<Arc<dyn Parcels>> {
         let (_, list) = self.holding(slot).copy.ok_or(io::ErrorKind::NotFound)?;
-        let extents: Vec<Extent> = list.decode(&*self.log)?;
+        let extents: Vec<Extent> = list.decode(&self.log.reserve())?;
         extents.iter().for_each(|extent| self.log.expect_extent(extent));
         Ok(Arc::new(KeptParcels(self.log.clone(), extents)))
     }
 
     /// An old root might name what has been overwritten since, so it does not outlast a failure.
     fn commit(&self, root: &Root) {
-        self.log.set_root(Extent::encode(&*self.log, root).ok());
+        self.log.set_root(Extent::encode(&self.log.reserve(), root).ok());
     }
 }
 

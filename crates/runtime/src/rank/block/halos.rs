@@ -17,25 +17,62 @@ const HEAD_BYTES: usize = 64;
 
 pub struct KeptHalos {
     allotment: Option<Allotment>,
+    /// The same volume on the terms of snapshots, and the last part of it, which halos leave free.
+    reserve: Option<Allotment>,
+    reserved_bytes: u64,
     /// It seeds the head's checksum, so that no other block, plan or build has a root here.
     identity: u64,
-    /// The bytes so far, and how long the disk took over them.
-    written: Mutex<Option<(u64, Duration)>>,
+    written: Mutex<Written>,
     notes: Mutex<Index<Vec<u8>>>,
 }
 
+#[derive(Default)]
+struct Written {
+    end: u64,
+    /// How long the disk has taken.
+    spent: Duration,
+    /// It then takes no more halos, so that no notes pile up in memory.
+    has_failed: bool,
+}
+
+impl Written {
+    fn up_to(end: u64) -> Self {
+        Self { end, ..Self::default() }
+    }
+
+    fn is_quick(&self) -> bool {
+        self.spent <= GRACE + Duration::from_secs_f64(self.end as f64 / LEAST_BYTES_PER_S)
+    }
+
+    fn append(&mut self, allotment: Option<&Allotment>, bytes: &[u8]) -> io::Result<u64> {
+        let (now, offset) = (Instant::now(), self.end);
+        allotment.ok_or(StorageFull)?.write(offset, bytes)?;
+        (self.end, self.spent) = (offset + bytes.len() as u64, self.spent + now.elapsed());
+        Ok(offset)
+    }
+}
+
+/// For what lets a job outlive a loss. A long job's halos would leave that no room.
+pub struct Reserve<'a>(&'a KeptHalos);
+
 impl KeptHalos {
-    /// It goes on after the root, if the volume has one. `held_bytes` are what earlier epochs have left.
+    /// It goes on after the root, if the volume has one. `held_bytes` are what earlier epochs have left, and
+    /// `shelf_bytes` the room of the block's snapshots.
     pub fn new(
         volume: Option<Arc<dyn Volume>>,
         most_bytes: Option<u64>,
-        held_bytes: u64,
+        [held_bytes, shelf_bytes]: [u64; 2],
         identity: u64,
     ) -> Self {
-        let allotment = volume.map(|volume| Allotment::new(volume, most_bytes, held_bytes));
-        let this = Self { allotment, identity, written: None.into(), notes: Mutex::default() };
+        let allotment = volume.clone().map(|it| Allotment::new(it, most_bytes, held_bytes));
+        let reserve = volume.map(|it| Allotment::for_snapshots(it, most_bytes, held_bytes));
+        // A copy is packed, and has no halo and no room for cuts to slide.
+        let reserved_bytes =
+            shelf_bytes.min(allotment.as_ref().map_or(0, Allotment::most_bytes)) / 4;
+        let (written, notes) = Default::default();
+        let this = Self { allotment, reserve, reserved_bytes, identity, written, notes };
         let end = this.root().map_or(HEAD_BYTES as u64, |root| root.offset + root.len as u64);
-        *this.written.lock() = Some((end, Duration::ZERO));
+        *this.written.lock() = Written::up_to(end);
         this
     }
 
@@ -55,7 +92,7 @@ impl KeptHalos {
         *checksum = self.checksum(rest);
         let is_wanted =
             |it: &&Allotment| !it.has_given_way() && (root.is_some() || self.root().is_some());
-        self.allotment.iter().filter(is_wanted).for_each(|it| _ = it.volume.write(0, &head));
+        self.reserve.iter().filter(is_wanted).for_each(|it| _ = it.volume.write(0, &head));
     }
 
     fn checksum(&self, head: &[u8]) -> [u8; 8] {
@@ -65,14 +102,25 @@ impl KeptHalos {
     /// It writes over what is there, since freeing that would take time.
     pub fn start_afresh(&self) {
         self.set_root(None);
-        *self.written.lock() = Some((HEAD_BYTES as u64, Duration::ZERO));
+        *self.written.lock() = Written::up_to(HEAD_BYTES as u64);
     }
 
     pub fn notes(&self) -> MutexGuard<'_, Index<Vec<u8>>> {
         self.notes.lock()
     }
 
-    pub fn most_bytes(&self) -> u64 {
+    pub fn reserve(&self) -> Reserve<'_> {
+        Reserve(self)
+    }
+
+    /// Whether copies may come to so many bytes. They take at most a quarter of the room, since halos
+    /// spare every job time, and they leave the last of it to the root.
+    pub fn takes_copies(&self, bytes: u64) -> bool {
+        let (most, written) = (self.most_bytes(), self.written.lock());
+        bytes <= most / 4 && written.end <= most - self.reserved_bytes / 8 && written.is_quick()
+    }
+
+    fn most_bytes(&self) -> u64 {
         self.allotment.as_ref().map_or(0, Allotment::most_bytes)
     }
 
@@ -81,7 +129,7 @@ impl KeptHalos {
     }
 
     pub fn give_way(&self) {
-        self.allotment.iter().for_each(Allotment::give_way);
+        self.reserve.iter().chain(&self.allotment).for_each(Allotment::give_way);
     }
 }
 
@@ -108,17 +156,28 @@ impl Keep for KeptHalos {
 }
 
 impl Disk for KeptHalos {
-    /// Once it has failed it takes nothing more, so that no notes pile up in memory.
     fn append(&self, bytes: &[u8]) -> io::Result<u64> {
-        let mut written = self.written.lock();
-        let (now, (offset, spent)) = (Instant::now(), written.take().ok_or(StorageFull)?);
-        let is_quick = spent <= GRACE + Duration::from_secs_f64(offset as f64 / LEAST_BYTES_PER_S);
-        self.allotment.as_ref().filter(|_| is_quick).ok_or(StorageFull)?.write(offset, bytes)?;
-        *written = Some((offset + bytes.len() as u64, spent + now.elapsed()));
-        Ok(offset)
+        let written = &mut *self.written.lock();
+        let fits = written.end + bytes.len() as u64 <= self.most_bytes() - self.reserved_bytes;
+        let is_open = fits && written.is_quick() && !written.has_failed;
+        let offset = written.append(self.allotment.as_ref().filter(|_| is_open), bytes);
+        written.has_failed = offset.is_err();
+        offset
     }
 
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         self.allotment.as_ref().ok_or(io::ErrorKind::NotFound)?.volume.read(offset, bytes)
+    }
+}
+
+impl Disk for Reserve<'_> {
+    fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        let Self(log) = self;
+        let has_given_way = log.allotment.as_ref().is_some_and(Allotment::has_given_way);
+        log.written.lock().append(log.reserve.as_ref().filter(|_| !has_given_way), bytes)
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        Disk::read(self.0, offset, bytes)
     }
 }
