@@ -116,6 +116,5 @@ def test_a_spare_takes_a_lost_blocks_seat_and_no_step_is_swept_again(
         four.down()
     # A sweep from the anchors would repeat all of these once more, and over the network.
     left = 12_000 - after["resumed_from"]["reversed_steps"]
-    print(plan, result, left)
     assert result["recomputed_steps"] < plan["recomputed_steps"] + left / 10
     assert result["offline_steps"] > 0.9 * left

@@ -1,5 +1,6 @@
-//! The files in which a node's workers keep payloads, and blocks their snapshots. They outlast an epoch, so that after a loss
-//! the machines that remain still have theirs. They have no names, so no crash leaves one behind.
+//! The files in which a node's workers keep payloads, and blocks their snapshots. They outlast an
+//! epoch, so that after a loss the machines that remain still have theirs. They have no names, so no
+//! crash leaves one behind.
 
 use super::Node;
 use crate::ScratchFile;

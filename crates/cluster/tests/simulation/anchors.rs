@@ -13,7 +13,6 @@ use std::time::Duration;
 const ROOMY: [u64; 2] = [6000, 100];
 const CRAMPED: [u64; 2] = [3000, 50];
 const BRIEF: [u64; 2] = [400, 50];
-/// With snapshots on disk.
 const SHELVED: [u64; 2] = [1500, 24];
 /// With room for its borders to slide.
 const UNCRAMPED: [u64; 2] = [400, u64::MAX];
@@ -180,9 +179,9 @@ impl Reversal {
         (job, [victim, other])
     }
 
-    /// Its machines' speeds swing, so its cuts slide.
+    /// It may repeat so few steps that it needs snapshots on disk.
     fn with_sound_disks(size: [u64; 2]) -> Self {
-        let job = Self::submit(size);
+        let job = Self::repeating(size, Some(1.5));
         job.storm.world.network.shared().workers.are_caches_sound = true;
         job
     }
@@ -229,12 +228,27 @@ impl Reversal {
         self
     }
 
-    fn submit([steps, snapshots]: [u64; 2]) -> Self {
+    fn submit(size: [u64; 2]) -> Self {
+        Self::repeating(size, None)
+    }
+
+    fn repeating([steps, snapshots]: [u64; 2], most: Option<f64>) -> Self {
         let (mut storm, user) = Storm::new(4, 3, None);
         storm.pass(Duration::from_secs(10));
         let (mut work, program) = blocks::work_and_program(Plan::Wait, 6, steps);
         (work.spec.layout.machines, work.spec.layout.ranks_per_process) = (Some(3), None);
+        most.inspect(|&most| work.spec.options.max_recompute = most);
         blocks::cramp(&mut work, &program, snapshots);
+        tell(format_args!(
+            "{}",
+            ebbtide_runtime::prepare_on(
+                &program,
+                &work.spec.options,
+                &ebbtide_runtime::Machines::alike(3, 2)
+            )
+            .unwrap()
+            .plan
+        ));
         let (checksum, submitter) = (work.expected.clone().unwrap(), user.clone());
         let job = storm.complete("a submission", async move { submitter.submit(&work).await });
         Self { storm, user, job, checksum, steps }

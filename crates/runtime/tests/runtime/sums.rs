@@ -101,10 +101,10 @@ pub fn logged(case: &Case, speeds: &[f64], snapshots: u64) -> PlannedJob {
     job
 }
 
-struct Letter {
-    from: comm::Worker,
-    to: comm::Worker,
-    frame: Vec<u8>,
+pub struct Letter {
+    pub from: comm::Worker,
+    pub to: comm::Worker,
+    pub frame: Vec<u8>,
 }
 
 impl Letter {
@@ -131,27 +131,13 @@ impl Transport for Port {
     fn flush(&self) {}
 }
 
-/// Runs blocks and delivers messages in a seeded order, but holds back the `late` block's rounds until
-/// nothing else can move. Also gives how far the first block had come each time. A `shelf` gets
-/// checkpoints one after another. The `volumes` are for the logs, and any more for snapshots.
-pub fn withholding(
+/// A job's blocks, whose messages pile up until the caller delivers them.
+pub fn wired(
     case: &Case,
     job: &PlannedJob,
-    (late, seed): (u64, u64),
     volumes: &[Arc<MemoryVolume>],
-    shelf: Option<&Shelf>,
-) -> (Result<Outcome, Error>, Vec<Progress>) {
-    withholding_from(case, job, (late, seed), volumes, shelf, None)
-}
-
-pub fn withholding_from(
-    case: &Case,
-    job: &PlannedJob,
-    (late, seed): (u64, u64),
-    volumes: &[Arc<MemoryVolume>],
-    shelf: Option<&Shelf>,
     from: Option<(&Arc<Shelf>, Boundary)>,
-) -> (Result<Outcome, Error>, Vec<Progress>) {
+) -> (Vec<Worker>, Arc<Mutex<Vec<Letter>>>) {
     let cache = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"));
     let library = Arc::new(job.source.build(Isa::best(), cache).unwrap().load(cache).unwrap());
     let placement: Arc<[_]> = (0..job.pieces.len() as u32).map(comm::Worker).collect();
@@ -173,7 +159,31 @@ pub fn withholding_from(
         from.inspect(|(earlier, at)| worker.resume(earlier.resume_block(*at, job, block)));
         worker
     };
-    let mut workers = Vec::from_iter(job.pieces.iter().zip(&*placement).map(start));
+    (job.pieces.iter().zip(&*placement).map(start).collect(), post)
+}
+
+/// Runs blocks and delivers messages in a seeded order, but holds back the `late` block's rounds until
+/// nothing else can move. Also gives how far the first block had come each time. A `shelf` gets
+/// checkpoints one after another. The `volumes` are for the logs, and any more for snapshots.
+pub fn withholding(
+    case: &Case,
+    job: &PlannedJob,
+    (late, seed): (u64, u64),
+    volumes: &[Arc<MemoryVolume>],
+    shelf: Option<&Shelf>,
+) -> (Result<Outcome, Error>, Vec<Progress>) {
+    withholding_from(case, job, (late, seed), volumes, shelf, None)
+}
+
+pub fn withholding_from(
+    case: &Case,
+    job: &PlannedJob,
+    (late, seed): (u64, u64),
+    volumes: &[Arc<MemoryVolume>],
+    shelf: Option<&Shelf>,
+    from: Option<(&Arc<Shelf>, Boundary)>,
+) -> (Result<Outcome, Error>, Vec<Progress>) {
+    let (mut workers, post) = wired(case, job, volumes, from);
     let receivers = Vec::from_iter(workers.iter().map(Worker::receiver));
     let (mut dice, mut shares, mut stalls) = (Dice::new(seed, 1), Vec::new(), Vec::new());
     let (mut travelling, mut withheld) = (Vec::<Letter>::new(), Vec::new());

@@ -2,9 +2,8 @@
 
 use crate::checkpoints::Shelf;
 use crate::divisions::machines;
-use crate::sums::Model;
+use crate::sums::{Letter, Model, wired};
 use crate::*;
-use ebbtide_comm::Volume;
 use ebbtide_comm::testing::{Dice, MemoryVolume};
 use ebbtide_runtime::Error;
 use ebbtide_schedule::DiskLevel;
@@ -59,16 +58,11 @@ impl<'a> Site<'a> {
     /// many steps into both passes, and the blocks have gone on for so many turns.
     fn epoch(&mut self, (steps, mut turns): (u64, u64)) -> Result<Option<Outcome>, Error> {
         let Self { case, job, store, disks, dice, swings, rarity, .. } = self;
-        let volumes =
-            |nth: usize| disks.iter().map(|it| it[nth].clone() as Arc<dyn Volume>).collect();
-        let cache = Some(env!("CARGO_TARGET_TMPDIR").into());
-        let local =
-            Local { payloads: volumes(0), snapshots: volumes(1), cache, ..Local::default() };
-        let mut workers = local.workers(job, &case.inputs)?;
-        if let Some(&from) = store.complete().last() {
-            store.retain(&[from]);
-            (0..).zip(&workers).for_each(|(n, it)| it.resume(store.resume_block(from, job, n)));
-        }
+        let volumes = [0, 1].map(|nth| Vec::from_iter(disks.iter().map(|it| it[nth].clone())));
+        let from = store.complete().pop();
+        store.retain(from.as_slice());
+        let (mut workers, post) = wired(case, job, &volumes.concat(), from.map(|at| (&*store, at)));
+        let receivers = Vec::from_iter(workers.iter().map(Worker::receiver));
         let handles = Vec::from_iter(workers.iter().map(Worker::checkpoints));
         let (mut shares, count) = (Vec::new(), workers.len());
         let done = |at: Progress| at.forward_steps + at.reversed_steps;
@@ -84,6 +78,11 @@ impl<'a> Site<'a> {
                 worker.set_cell_time(if is_slow { 9e-4 } else { 1e-4 });
             }
             workers.iter().for_each(|worker| _ = worker.step(0));
+            let mut letters = post.lock().unwrap();
+            let count = dice.below(letters.len() as u64 + 1) as usize;
+            for Letter { from, to, frame } in letters.drain(..count) {
+                receivers[to.0 as usize].receive(from, &frame);
+            }
             for worker in workers.extract_if(.., |worker| worker.is_finished()) {
                 shares.push(worker.finish()?);
             }
@@ -119,23 +118,17 @@ fn a_loss_repeats_only_the_stretches_that_were_in_memory() {
 fn halos_that_fill_their_room_leave_some_for_the_copies() {
     let case = Model::plain([60, 90], 960).case();
     let (expected, case) = (bits(&case.outcome().unwrap()), case.compiled());
-    let mut site = Site::new(&case, 2, [27, 48], 0);
-    (site.job.plan.disk_bytes, site.rarity) =
-        (Some(std::env::var("DISKB").map_or(4 << 20, |it| it.parse().unwrap())), 400);
+    let mut site = Site::new(&case, 2, [51, 96], 0);
+    (site.job.plan.disk_bytes, site.rarity) = (Some(2 << 20), 400);
     site.epoch((1000, 0)).unwrap();
     let taken = |disks: &[Arc<MemoryVolume>; 2]| {
         disks.iter().map(|it| it.bytes().len() as u64).sum::<u64>()
     };
-    assert!(
-        site.disks.iter().map(taken).sum::<u64>()
-            <= std::env::var("DISKB").map_or(4 << 20, |it| it.parse().unwrap())
-    );
-    eprintln!("{:?}", Vec::from_iter(site.disks.iter().flatten().map(|it| it.bytes().len())));
+    assert!(site.disks.iter().map(taken).sum::<u64>() <= 2 << 20);
     site.lose(1);
     let outcome = site.finish();
     assert_eq!(bits(&outcome), expected);
-    eprintln!("{:?} {}", outcome.statistics, site.job.plan);
-    assert!(outcome.statistics.recomputed_steps <= site.job.plan.recomputed_steps + 3 * 48);
+    assert!(outcome.statistics.recomputed_steps <= site.job.plan.recomputed_steps + 96);
     assert!((1..700).contains(&outcome.statistics.offline_steps), "{:?}", outcome.statistics);
 }
 
