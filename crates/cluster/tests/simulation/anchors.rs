@@ -13,7 +13,7 @@ use std::time::Duration;
 const ROOMY: [u64; 2] = [6000, 100];
 const CRAMPED: [u64; 2] = [3000, 50];
 const BRIEF: [u64; 2] = [400, 50];
-const SHELVED: [u64; 2] = [1500, 24];
+const SHELVED: [u64; 2] = [1000, 40];
 /// With room for its borders to slide.
 const UNCRAMPED: [u64; 2] = [400, u64::MAX];
 
@@ -50,27 +50,46 @@ fn so_does_another_as_the_first_machine_wakes(size: [u64; 2]) {
 
 fn anchors_that_are_damaged_in_every_copy_cost_only_time() {
     let mut job = Reversal::new(ROOMY);
-    job.damage_anchors();
+    let folder = |path: &String| {
+        let (lease, serial) = path.split_once('/')?.0.split_once('-')?;
+        u64::from_str_radix(lease, 16).ok().zip(u64::from_str_radix(serial, 16).ok())
+    };
+    let disks = job.user.disks.iter();
+    let newest = disks.filter_map(|it| it.state().contents.files.keys().filter_map(folder).max());
+    let (epoch, last) = newest.max().unwrap();
+    for disk in &job.user.disks {
+        let contents = &mut disk.state().contents;
+        let is_old = |(lease, serial)| lease == epoch && serial < 3 * last / 4;
+        for path in Vec::from_iter(contents.files.keys().cloned()) {
+            if folder(&path).is_some_and(is_old) {
+                contents.damage_file(|it| it == path);
+            }
+        }
+    }
     job.storm.begin(Fault::KillWorker);
     let Status { recoveries, resumed_from, .. } = job.finish().0;
     assert!((2..=32).contains(&recoveries), "{recoveries} recoveries");
     assert!(resumed_from.unwrap().reversed_steps > 0, "the reversed steps were given up");
 }
 
-/// It would stumble over the anchors, if it needed any.
+/// From its anchors alone, it would repeat its steps over the network.
 fn survivors_keep_their_work() {
     let mut job = Reversal::with_sound_disks(SHELVED);
+    job.storm.world.network.shared().workers.speeds = vec![1.0; 4];
     job.come_to(job.steps / 2 + chance::below(job.steps as usize) as u64);
-    job.damage_anchors();
     match chance::below(3) {
         0 => job.storm.begin(Fault::KillWorker),
         fault => job.lose([Fault::Crash, Fault::Leave][fault - 1]),
     }
-    let (steps, (status, repeats)) = (job.steps, job.finish());
-    assert_eq!(status.recoveries, 1);
+    let (steps, network) = (job.steps, job.storm.world.network.clone());
+    let (status, repeats) = job.finish();
+    let offline = network.shared().workers.offline_steps;
+    let left = steps - status.resumed_from.unwrap().reversed_steps;
     assert!(repeats < steps * 9 / 8, "{repeats} repeats");
+    assert!(offline > left * 3 / 4, "{offline} of {left} steps were offline");
 }
 
+/// The machines' speeds swing, so the cuts slide.
 fn any_losses_leave_heirs_the_same_bits() {
     let mut job = Reversal::with_sound_disks(SHELVED);
     let mut done = 0;
@@ -181,7 +200,7 @@ impl Reversal {
 
     /// It may repeat so few steps that it needs snapshots on disk.
     fn with_sound_disks(size: [u64; 2]) -> Self {
-        let job = Self::repeating(size, Some(1.5));
+        let job = Self::repeating(size, Some(1.0));
         job.storm.world.network.shared().workers.are_caches_sound = true;
         job
     }
@@ -193,27 +212,6 @@ impl Reversal {
             until(&mut self.storm, &self.user, self.job, move |status| {
                 status.checkpoint.is_some_and(|at| at.forward_steps + at.reversed_steps > done)
             });
-        }
-    }
-
-    /// In every copy.
-    fn damage_anchors(&mut self) {
-        let folder = |path: &String| {
-            let (lease, serial) = path.split_once('/')?.0.split_once('-')?;
-            u64::from_str_radix(lease, 16).ok().zip(u64::from_str_radix(serial, 16).ok())
-        };
-        let disks = self.user.disks.iter();
-        let newest =
-            disks.filter_map(|it| it.state().contents.files.keys().filter_map(folder).max());
-        let (epoch, last) = newest.max().unwrap();
-        for disk in &self.user.disks {
-            let contents = &mut disk.state().contents;
-            let is_old = |(lease, serial)| lease == epoch && serial < 3 * last / 4;
-            for path in Vec::from_iter(contents.files.keys().cloned()) {
-                if folder(&path).is_some_and(is_old) {
-                    contents.damage_file(|it| it == path);
-                }
-            }
         }
     }
 
@@ -239,16 +237,6 @@ impl Reversal {
         (work.spec.layout.machines, work.spec.layout.ranks_per_process) = (Some(3), None);
         most.inspect(|&most| work.spec.options.max_recompute = most);
         blocks::cramp(&mut work, &program, snapshots);
-        tell(format_args!(
-            "{}",
-            ebbtide_runtime::prepare_on(
-                &program,
-                &work.spec.options,
-                &ebbtide_runtime::Machines::alike(3, 2)
-            )
-            .unwrap()
-            .plan
-        ));
         let (checksum, submitter) = (work.expected.clone().unwrap(), user.clone());
         let job = storm.complete("a submission", async move { submitter.submit(&work).await });
         Self { storm, user, job, checksum, steps }

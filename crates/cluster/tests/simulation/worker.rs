@@ -63,6 +63,8 @@ pub struct Workers {
     pub caches: Vec<Arc<MemoryVolume>>,
     /// The same for blocks' snapshots.
     pub shelves: Vec<Arc<MemoryVolume>>,
+    /// The most repeats that needed no network, in any worker that has finished.
+    pub offline_steps: u64,
     /// Whether they are spared their random troubles.
     pub are_caches_sound: bool,
 }
@@ -433,6 +435,10 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             // The job would start again and hide it, but no fault excuses this.
             let why = ending.as_ref().err().map(ToString::to_string).unwrap_or_default();
             assert!(!why.contains("not asked for the same work"), "{why}");
+            if let Ok(share) = &ending {
+                let most = &mut network.shared().workers.offline_steps;
+                *most = share.statistics.offline_steps.max(*most);
+            }
             events.push(saver.holder.ending(ending));
         }
         if saver.is_busy() {

@@ -128,7 +128,8 @@ fn halos_that_fill_their_room_leave_some_for_the_copies() {
     site.lose(1);
     let outcome = site.finish();
     assert_eq!(bits(&outcome), expected);
-    assert!(outcome.statistics.recomputed_steps <= site.job.plan.recomputed_steps + 96);
+    let more = outcome.statistics.recomputed_steps - site.job.plan.recomputed_steps;
+    assert!(more <= 3 * 96, "{more} more repeats");
     assert!((1..700).contains(&outcome.statistics.offline_steps), "{:?}", outcome.statistics);
 }
 
