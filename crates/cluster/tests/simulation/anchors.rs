@@ -26,7 +26,7 @@ pub const SCENES: [(&str, fn()); 9] = [
     ("second loss", || so_does_another_as_the_first_machine_wakes(ROOMY)),
     ("damaged anchors", anchors_that_are_damaged_in_every_copy_cost_only_time),
     ("damaged halos", a_damaged_halo_is_never_used),
-    ("old halos", blocks_resume_with_no_old_halos_to_clear),
+    ("old halos", blocks_resume_with_the_files_that_they_had),
     ("survivors", survivors_keep_their_work),
     ("heirs", any_losses_leave_heirs_the_same_bits),
     ("loss in a move", a_machine_may_be_lost_while_another_is_left),
@@ -117,12 +117,12 @@ fn a_damaged_halo_is_never_used() {
     assert!(format!("{status:?}").contains("halo"), "{status:?}");
 }
 
-fn blocks_resume_with_no_old_halos_to_clear() {
+fn blocks_resume_with_the_files_that_they_had() {
     let mut job = Reversal::submit(BRIEF);
     until(&mut job.storm, &job.user, job.job, |status| status.checkpoint.is_some());
     job.storm.begin(Fault::KillWorker);
     until(&mut job.storm, &job.user, job.job, |status| status.recoveries > 0 && runs_on(status, 3));
-    assert_eq!(job.storm.world.network.shared().workers.caches.len(), 3 + 3);
+    assert_eq!(job.storm.world.network.shared().workers.caches.len(), 3);
 }
 
 fn a_machine_may_be_lost_while_the_borders_slide() {
