@@ -99,7 +99,10 @@ fn machines_that_are_robbed_get_no_cells_though_they_seem_quick() {
         (moves, Vec::from_iter((0..BLOCKS).filter(|&block| division.own(block).is_empty())))
     };
     assert_eq!(empty(&|block, _| 0.03 * (block % 3) as f64), (0, vec![]));
-    assert_eq!(empty(&|block, _| if block % 11 == 0 { 0.3 } else { 0.02 }), (1, vec![0, 11, 22]));
+    assert_eq!(
+        empty(&|block, _| if block.is_multiple_of(11) { 0.3 } else { 0.02 }),
+        (1, vec![0, 11, 22])
+    );
     let passing = |block, round| if block % 11 == 0 && round < 20 { 0.3 } else { 0.0 };
     assert_eq!(empty(&passing), (2, vec![]));
     // One machine of 32 is worth no more than the tolerance, so it waits for the next move.
