@@ -10,7 +10,7 @@ mod codes;
 mod orders;
 mod packer;
 
-pub use packer::Packer;
+pub use packer::{Bundle, Packer};
 
 use ebbtide_ir::Array;
 use multiversion::multiversion;

@@ -1,9 +1,9 @@
-//! Packs the strips of a field that follow one another in time, eight columns at a time.
+//! Packs the strips of a field that follow one another in time, eight runs of cells at a time.
 //!
-//! Each group of columns has its own orders of prediction, in time and down the layers, since
-//! neighbouring groups may be smooth, rough or zero. `journal/wire.md` has the measurements.
+//! Each such bundle has its own orders of prediction: in time, along its runs, and down the layers,
+//! since its neighbours may be smooth, rough or zero. `journal/wire.md` has the measurements.
 //!
-//! A packed strip has its length, a byte for each group's orders, the [`codes`] of
+//! A packed strip has its length, a byte for each bundle's orders, the [`codes`] of
 //! what the predictions missed by, and a checksum.
 
 use crate::bits::{difference, restore};
@@ -14,8 +14,8 @@ use multiversion::multiversion;
 use twox_hash::XxHash3_64;
 
 pub const COLUMNS: usize = 8;
-/// A group's orders are chosen anew once in so many strips, since that costs several times its packing.
-const TRIAL_INTERVAL: u64 = 16;
+/// A bundle's orders are chosen anew once in so many strips, since that costs several times its packing.
+const TRIAL_INTERVAL: u64 = 32;
 /// By the order of a polynomial: the weights of the values that it goes through, nearest first.
 const WEIGHTS: [[f64; PASTS]; PASTS + 1] = {
     let (mut weights, mut order) = ([[0.0; PASTS]; PASTS + 1], 1);
@@ -31,32 +31,57 @@ const WEIGHTS: [[f64; PASTS]; PASTS + 1] = {
     weights
 };
 
-/// One layer of a group.
+/// One layer of a group, which has a cell of each run.
 type Layer = [f64; COLUMNS];
 
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C, align(64))]
-struct Line(Layer);
+pub(crate) struct Line(pub Layer);
+
+/// The lengths of eight runs of neighbouring cells. It takes as many groups as the longest has cells.
+pub type Bundle = [usize; COLUMNS];
+
+fn groups(bundle: &Bundle) -> usize {
+    bundle.iter().copied().fold(0, usize::max)
+}
 
 /// Both ends of a route keep one, and take in the same strips, which lie as `[groups, layers, 8]`.
+/// What lies beyond the end of a run comes back as zeros.
 pub struct Packer {
-    groups: usize,
+    bundles: Vec<Bundle>,
     layers: usize,
+    /// Of a strip.
+    lines: usize,
     /// Newest first, and tamed.
     past: Vec<Box<[Line]>>,
     /// Of what the last strip's predictions missed by.
     widths: Vec<u8>,
-    /// By group.
+    /// By bundle.
     orders: Vec<Orders>,
     /// It seeds the checksums, so that a strip is refused if one before it was missed.
     strips: u64,
+    is_timeless: bool,
 }
 
 impl Packer {
+    /// For so many groups, whose cells do not predict those of the next.
     pub fn new(groups: usize, layers: usize) -> Self {
+        Self::of(vec![[1; COLUMNS]; groups], layers)
+    }
+
+    pub fn of(bundles: Vec<Bundle>, layers: usize) -> Self {
         assert!(layers > 0);
-        let (past, widths, orders) = Default::default();
-        Self { groups, layers, past, widths, orders, strips: 0 }
+        let (lines, orders) = (
+            bundles.iter().map(groups).sum::<usize>() * layers,
+            vec![Orders::FIRST; bundles.len()],
+        );
+        let (past, widths) = Default::default();
+        Self { bundles, layers, lines, past, widths, orders, strips: 0, is_timeless: false }
+    }
+
+    /// One for the same strips, of which each can be unpacked without any other.
+    pub fn timeless(&self) -> Self {
+        Self { is_timeless: true, ..Self::of(self.bundles.clone(), self.layers) }
     }
 
     /// Frees the past. The strips that follow will rest on none before them.
@@ -65,7 +90,7 @@ impl Packer {
     }
 
     pub fn pack(&mut self, strip: &[f64], bytes: &mut Vec<u8>) {
-        assert_eq!(strip.len(), self.groups * self.layers * COLUMNS);
+        assert_eq!(strip.len(), self.lines * COLUMNS);
         self.choose(strip);
         let mut words = bytemuck::cast_slice(strip).to_vec();
         self.advance(&mut words, |word, predicted| (difference(word, predicted), word));
@@ -73,138 +98,161 @@ impl Packer {
         let start = bytes.len() + size_of::<u32>();
         bytes.resize(start, 0);
         bytes.extend(self.orders.iter().map(|orders| orders.byte()));
-        self.widths.resize(strip.len(), 0);
         codes::write(&words, &mut self.widths, self.layers * COLUMNS, bytes);
         let (head, body) = bytes.split_at_mut(start);
         let len = u32::try_from(body.len()).expect("a strip is a small part of a field");
         *head.last_chunk_mut().expect("room was made") = len.to_le_bytes();
         let checksum = self.checksum(body);
         bytes.extend(checksum);
-        self.strips += 1;
+        self.end_strip();
     }
 
     /// Takes the next strip from the front of `bytes`, unless it is damaged or out of turn.
     #[must_use]
     pub fn unpack(&mut self, bytes: &mut &[u8], strip: &mut [f64]) -> Option<()> {
-        assert_eq!(strip.len(), self.groups * self.layers * COLUMNS);
+        assert_eq!(strip.len(), self.lines * COLUMNS);
         let (len, rest) = bytes.split_first_chunk()?;
         let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
         *bytes = rest.strip_prefix(&self.checksum(body))?;
-        let (orders, misses) = body.split_at_checked(self.groups)?;
+        let (orders, misses) = body.split_at_checked(self.bundles.len())?;
         self.orders = orders.iter().map(|&byte| Orders::from_byte(byte)).collect();
-        if self.orders.iter().any(|it| it.in_time > self.past.len() || it.down > ABOVE) {
+        if self.orders.iter().any(|it| it.in_time > self.past.len()) {
             return None;
         }
         let words = bytemuck::cast_slice_mut(strip);
-        self.widths.resize(words.len(), 0);
         codes::read(misses, &mut self.widths, self.layers * COLUMNS, words)?;
         self.advance(words, |word, predicted| (restore(word, predicted), restore(word, predicted)));
-        self.strips += 1;
+        self.end_strip();
         Some(())
     }
 
     fn choose(&mut self, strip: &[f64]) {
-        let (known, len, mut series) = (self.past.len(), self.layers * COLUMNS, Vec::new());
-        self.orders.resize(self.groups, Orders::default());
-        for (group, orders) in self.orders.iter_mut().enumerate() {
-            let lacks_past = known < PASTS && orders.in_time + 1 >= known;
-            if lacks_past || (self.strips + group as u64).is_multiple_of(TRIAL_INTERVAL) {
-                series.clear();
-                series.extend_from_slice(&strip[group * len..][..len]);
-                for past in &self.past {
-                    let layers = &past[group * self.layers..][..self.layers];
-                    series.extend_from_slice(bytemuck::cast_slice(layers));
-                }
-                *orders = orders::best(&mut series, len);
+        let (known, layers, mut first) = (self.past.len(), self.layers, 0);
+        for ((nth, bundle), orders) in (0..).zip(&self.bundles).zip(&mut self.orders) {
+            let has_gained = orders.lacks_past && orders.in_time < known;
+            let is_new = self.strips == 0 || orders.in_time > known;
+            if is_new || has_gained || (self.strips + nth).is_multiple_of(TRIAL_INTERVAL) {
+                let runs = bundle.iter().filter(|&&len| len > 0).count().max(1);
+                let lines = first..first + bundle.iter().sum::<usize>() / runs * layers;
+                let past = Vec::from_iter(self.past.iter().map(|past| &past[lines.clone()]));
+                let strip = &strip[first * COLUMNS..lines.end * COLUMNS];
+                *orders = orders::best(*orders, strip, &past, layers);
             }
+            first += groups(bundle) * layers;
         }
     }
 
     /// Takes in the next strip. `code` is given each word with the bits that are predicted for it,
     /// and returns what replaces the word, and the element's own bits.
     fn advance(&mut self, words: &mut [u64], code: impl Fn(u64, u64) -> (u64, u64)) {
-        if self.past.len() < PASTS {
-            self.past.push(vec![Line::default(); self.groups * self.layers].into());
+        // One more than is in use lets the next trial find that it would gain.
+        let used = self.orders.iter().map(|it| it.in_time).fold(0, usize::max);
+        let wanted = if self.is_timeless { 0 } else { PASTS.min(used + 1) };
+        self.past.truncate(wanted);
+        if self.past.len() < wanted {
+            self.past.push(vec![Line::default(); self.lines].into());
         }
-        code_groups(words.as_chunks_mut().0, self.layers, &self.orders, &mut self.past, code);
-        self.past.rotate_right(1);
+        let bundles = (&self.bundles[..], &self.orders[..], self.layers);
+        code_bundles(words.as_chunks_mut().0, bundles, &mut self.past, code);
+        self.past.rotate_right(wanted.min(1));
+    }
+
+    fn end_strip(&mut self) {
+        self.strips += 1;
+        if self.is_timeless {
+            self.forget();
+        }
     }
 
     fn checksum(&self, body: &[u8]) -> [u8; 8] {
-        XxHash3_64::oneshot_with_seed(self.strips, body).to_le_bytes()
+        let seed = if self.is_timeless { 0 } else { self.strips };
+        XxHash3_64::oneshot_with_seed(seed, body).to_le_bytes()
     }
 }
 
-/// The strip takes the place of the last of the past.
+/// The strip takes the place of the last of the past, if there is any.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn code_groups<F: Fn(u64, u64) -> (u64, u64)>(
+fn code_bundles<F: Fn(u64, u64) -> (u64, u64)>(
     words: &mut [[u64; COLUMNS]],
-    layers: usize,
-    orders: &[Orders],
+    bundles: (&[Bundle], &[Orders], usize),
     past: &mut [Box<[Line]>],
     code: F,
 ) {
-    let mut guesses = vec![Line::default(); layers];
-    for (first, (group, orders)) in (0..).step_by(layers).zip(words.chunks_mut(layers).zip(orders))
-    {
-        guess(&mut guesses, &past[..orders.in_time], first);
-        let newest = &mut past[past.len() - 1][first..][..layers];
-        let mut column = Column::new(orders.down);
-        for (layer, place) in group.iter_mut().enumerate() {
-            let (words, guess) = (*place, guesses[layer].0);
-            let predicted = column.predict(layer, &guess);
-            let coded = |x: usize| code(words[x], predicted[x].to_bits());
-            *place = each(|x| coded(x).0);
-            newest[layer] = column.take(&each(|x| f64::from_bits(coded(x).1)), &guess);
+    /// The groups whose errors in time are remembered.
+    const RING: usize = PASTS.next_power_of_two();
+    let (bundles, orders, layers) = bundles;
+    let mut room = vec![Line::default(); (RING + 3) * layers];
+    let (errors, rest) = room.split_at_mut(RING * layers);
+    let (guesses, rest) = rest.split_at_mut(layers);
+    let (corrections, unkept) = rest.split_at_mut(layers);
+    let mut first = 0;
+    for (bundle, orders) in bundles.iter().zip(orders) {
+        for cell in 0..groups(bundle) {
+            extend(guesses, orders.in_time, |age| &past[age][first..][..layers]);
+            let before = |age: usize| &errors[(cell - 1 - age) % RING * layers..][..layers];
+            extend(corrections, orders.along.min(cell), before);
+
+            let newest = past.last_mut().map_or(&mut *unkept, |past| &mut past[first..][..layers]);
+            let errors = &mut errors[cell % RING * layers..][..layers];
+            let group = &mut words[first..][..layers];
+            let present = each(|x| if cell < bundle[x] { u64::MAX } else { 0 });
+            let mut above = [[0.0; COLUMNS]; ABOVE];
+            for layer in 0..layers {
+                let (words, guess, along) = (group[layer], guesses[layer].0, corrections[layer].0);
+                let (weights, mut sum) = (&WEIGHTS[orders.down.min(layer)], [0.0; COLUMNS]);
+                for up in (0..ABOVE).rev() {
+                    sum = each(|x| sum[x] + weights[up] * above[up][x]);
+                }
+                let predicted = each(|x| guess[x] + (along[x] + sum[x]));
+                let coded = |x: usize| code(words[x], predicted[x].to_bits());
+                group[layer] = each(|x| coded(x).0 & present[x]);
+                let values = each(|x| tame(f64::from_bits(coded(x).1 & present[x])));
+                let error = each(|x| values[x] - guess[x]);
+                (newest[layer], errors[layer]) = (Line(values), Line(error));
+                for up in (1..ABOVE).rev() {
+                    above[up] = above[up - 1];
+                }
+                above[0] = each(|x| error[x] - along[x]);
+            }
+            first += layers;
         }
     }
 }
 
-/// Goes on from all of `past`, for the group whose layers begin at `first`.
+/// Goes on along the polynomials through so many `known` lines, which come by their age.
 #[inline(always)]
-fn guess(guesses: &mut [Line], past: &[Box<[Line]>], first: usize) {
-    for (at, guess) in (first..).zip(guesses) {
-        let mut sum = [0.0; COLUMNS];
-        for (weight, past) in WEIGHTS[past.len()].iter().zip(past) {
-            let past = &past[at].0;
-            sum = each(|x| sum[x] + weight * past[x]);
-        }
-        guess.0 = sum;
+pub(crate) fn extend<'a>(next: &mut [Line], order: usize, known: impl Fn(usize) -> &'a [Line]) {
+    // Over whole lines, the compiler would gather one lane of eight into each vector.
+    let (next, known) = (flat_mut(next), |age| flat(known(age)));
+    match order {
+        0 => next.fill(0.0),
+        1 => next.copy_from_slice(known(0)),
+        2 => extend_by(next, [0, 1].map(known)),
+        3 => extend_by(next, [0, 1, 2].map(known)),
+        4 => extend_by(next, [0, 1, 2, 3].map(known)),
+        5 => extend_by(next, [0, 1, 2, 3, 4].map(known)),
+        _ => extend_by::<PASTS>(next, [0, 1, 2, 3, 4, 5].map(known)),
     }
 }
 
-/// Corrects each layer's guess by a polynomial through the errors of the guesses above it.
-struct Column {
-    order: usize,
-    /// Nearest first.
-    errors: [Layer; ABOVE],
+#[inline(always)]
+fn extend_by<const ORDER: usize>(next: &mut [f64], known: [&[f64]; ORDER]) {
+    assert!(known.iter().all(|known| known.len() == next.len()));
+    for (at, next) in next.iter_mut().enumerate() {
+        // SAFETY: all are as long. A check here would keep the last vector of each out of the loop.
+        let term = |age: usize| WEIGHTS[ORDER][age] * unsafe { *known[age].get_unchecked(at) };
+        *next = (1..ORDER).fold(term(0), |sum, age| sum + term(age));
+    }
 }
 
-impl Column {
-    #[inline(always)]
-    fn new(order: usize) -> Self {
-        Self { order, errors: [[0.0; COLUMNS]; ABOVE] }
-    }
+#[inline(always)]
+fn flat(lines: &[Line]) -> &[f64] {
+    bytemuck::cast_slice(lines)
+}
 
-    #[inline(always)]
-    fn predict(&self, layer: usize, guess: &Layer) -> Layer {
-        let (weights, mut sum) = (&WEIGHTS[self.order.min(layer)], [0.0; COLUMNS]);
-        for up in (0..ABOVE).rev() {
-            sum = each(|x| sum[x] + weights[up] * self.errors[up][x]);
-        }
-        each(|x| guess[x] + sum[x])
-    }
-
-    /// Gives the layer as the past holds it.
-    #[inline(always)]
-    fn take(&mut self, values: &Layer, guess: &Layer) -> Line {
-        let values = each(|x| tame(values[x]));
-        for up in (1..ABOVE).rev() {
-            self.errors[up] = self.errors[up - 1];
-        }
-        self.errors[0] = each(|x| values[x] - guess[x]);
-        Line(values)
-    }
+#[inline(always)]
+pub(crate) fn flat_mut(lines: &mut [Line]) -> &mut [f64] {
+    bytemuck::cast_slice_mut(lines)
 }
 
 /// Unlike `array::from_fn`, this is always inlined, and so has its caller's vector instructions.
