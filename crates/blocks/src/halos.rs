@@ -88,8 +88,12 @@ impl Exchange {
         let (mut strips, mut halos) = (self.unwritten.lock(), Vec::new());
         for (nth, need) in self.needs.iter().enumerate() {
             if let Way::Fetched(Some(kept)) = &need.way {
-                let patches = 0..self.borders.patches.len();
-                halos.push((&**kept, patches.map(|patch| strips.remove(&[nth, patch])).collect()));
+                let packed = |(index, patch): (usize, &Patch)| {
+                    let (dense, own) = (strips.remove(&[nth, index])?, &mut patch.strips.lock());
+                    Some(own.of(need.route, patch, &self.borders.layout).pack_for_log(&dense))
+                };
+                halos
+                    .push((&**kept, self.borders.patches.iter().enumerate().map(packed).collect()));
             }
         }
         kept::write(keep, &halos);
@@ -154,7 +158,9 @@ impl Exchange {
             let dense = match way {
                 _ if strip.len() == 0 => continue,
                 _ if need.is_fetched_by(*block) => strip.read(&mut rest).ok_or(Fault::Diverged)?,
-                Way::Held(Some(found), _) => found.read(keep(), index, strip.len())?,
+                Way::Held(Some(found), _) => {
+                    strip.unpack_from_log(&found.read(keep(), index)?).ok_or(Fault::Damaged)?
+                }
                 _ => continue,
             };
             // SAFETY: the lanes that wrote these cells have passed, and their readers wait.

@@ -7,7 +7,6 @@
 use crate::margin::Margin;
 use crate::sinks::Sink;
 use crate::{DivisionId, Fault};
-use ebbtide_ir::Array;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -198,22 +197,23 @@ struct Entry {
     checksum: u64,
 }
 
-/// A strip's offset in its entry, and its checksum.
-type Row = [u64; 2];
+/// A strip's offset in its entry, its length, and its checksum.
+type Row = [u64; 3];
 
 /// Writes a batch's halos at once. Each comes with its strips, by patch.
-pub fn write(keep: &dyn Keep, halos: &[(&Kept, Vec<Option<Array>>)]) {
+pub fn write(keep: &dyn Keep, halos: &[(&Kept, Vec<Option<Vec<u8>>>)]) {
     let halos = halos.iter().filter(|(_, strips)| strips.iter().any(Option::is_some));
     let strips = halos.clone().flat_map(|(_, strips)| strips);
-    let room = |strip: &Option<Array>| size_of::<Row>() + strip.as_deref().map_or(0, size_of_val);
+    let room = |strip: &Option<Vec<u8>>| size_of::<Row>() + strip.as_ref().map_or(0, Vec::len);
     let (mut bytes, mut entries) = (Vec::with_capacity(strips.map(room).sum()), Vec::new());
     for (kept, strips) in halos {
         let (start, mut table) = (bytes.len(), vec![Row::default(); strips.len()]);
         bytes.extend_from_slice(bytemuck::cast_slice(&table));
         for (row, strip) in table.iter_mut().zip(strips) {
             if let Some(strip) = strip {
-                *row = [(bytes.len() - start) as u64, XxHash3_64::oneshot(strip.as_bytes())];
-                bytes.extend_from_slice(strip.as_bytes());
+                *row =
+                    [(bytes.len() - start) as u64, strip.len() as u64, XxHash3_64::oneshot(strip)];
+                bytes.extend_from_slice(strip);
             }
         }
         let table: &[u8] = bytemuck::cast_slice(&table);
@@ -250,19 +250,20 @@ pub struct Found {
 }
 
 impl Found {
-    pub fn read(&self, keep: &dyn Keep, patch: usize, len: usize) -> Result<Array, Fault> {
+    pub fn read(&self, keep: &dyn Keep, patch: usize) -> Result<Vec<u8>, Fault> {
         let entry = self.entry.ok_or(Fault::Diverged)?;
-        let read = |[offset, checksum]: Row, bytes: &mut [u8]| {
-            let is_read = keep.read(entry.offset + offset, bytes).is_ok();
-            (is_read && XxHash3_64::oneshot(bytes) == checksum).then_some(()).ok_or(Fault::Damaged)
+        let read = |[offset, len, checksum]: Row| {
+            let mut bytes = vec![0; len as usize];
+            let is_read = keep.read(entry.offset + offset, &mut bytes).is_ok();
+            (is_read && XxHash3_64::oneshot(&bytes) == checksum)
+                .then_some(bytes)
+                .ok_or(Fault::Damaged)
         };
         let table = self.table.get_or_init(|| {
-            let mut table = vec![Row::default(); self.patches];
-            read([0, entry.checksum], bytemuck::cast_slice_mut(&mut table)).map(|()| table)
+            let bytes = read([0, (self.patches * size_of::<Row>()) as u64, entry.checksum])?;
+            Ok(bytes.chunks(size_of::<Row>()).map(bytemuck::pod_read_unaligned).collect())
         });
-        let (row, mut strip) =
-            (table.as_ref().map_err(|&fault| fault)?[patch], Array::scratch(len));
-        read(row, bytemuck::cast_slice_mut(strip.make_mut())).map(|()| strip)
+        read(table.as_ref().map_err(|&fault| fault)?[patch])
     }
 }
 

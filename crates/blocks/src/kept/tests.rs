@@ -29,8 +29,8 @@ impl Keep for Disk {
 /// Two fields, of whose three patches the second has no cells.
 const STRIPS: [[usize; 2]; 4] = [[0, 0], [0, 2], [1, 0], [1, 2]];
 
-fn strip([field, patch]: [usize; 2], base: f64) -> Array {
-    Array::filled(8, base + (3 * field + patch) as f64)
+fn strip([field, patch]: [usize; 2], base: f64) -> Vec<u8> {
+    (base + (3 * field + patch) as f64).to_le_bytes().repeat(6 + patch)
 }
 
 fn written(disk: &Disk, base: f64) -> [Kept; 2] {
@@ -44,7 +44,7 @@ fn written(disk: &Disk, base: f64) -> [Kept; 2] {
 fn refusals(disk: &Disk, kept: &[Kept; 2]) -> usize {
     let is_refused = |&&[field, patch]: &&[usize; 2]| {
         let (entry, table) = (kept[field].entry.get().copied(), OnceLock::new());
-        match (Found { entry, patches: 3, table }).read(disk, patch, 8) {
+        match (Found { entry, patches: 3, table }).read(disk, patch) {
             Ok(read) => assert_eq!(read[..], strip([field, patch], 0.5)[..]),
             Err(Fault::Damaged) => return true,
             Err(fault) => panic!("{fault}"),
