@@ -18,6 +18,7 @@ mod kept;
 mod message;
 mod queue;
 mod record;
+mod recycled;
 pub mod tcp;
 #[doc(hidden)]
 pub mod testing;
@@ -37,6 +38,7 @@ pub use index::{Extent, Index};
 pub use kept::{Keeper, Keeping, Repeats};
 pub use message::{MOST_ELEMENTS, Pass, Ticket};
 pub use record::{Disk, EVENT_BYTES, FileDisk, RecordLimits, SavedRecord};
+pub use recycled::Recycled;
 pub use volume::{Allotment, Volume};
 
 /// Locks a mutex. One that is poisoned means that the worker is already going down.
