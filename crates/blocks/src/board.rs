@@ -35,9 +35,8 @@ pub enum Errand {
 pub enum Urgency {
     Border,
     Reverse,
+    /// Writes too. They follow one another, so if they came last they would end up holding all others.
     Forward,
-    /// What the first pass writes to disk.
-    Writing,
 }
 
 /// Among jobs of one urgency, the oldest goes first.

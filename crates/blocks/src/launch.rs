@@ -1,7 +1,7 @@
 //! Turns the queue into a batch's jobs: its results get buffers, and its lanes and patches their waits.
 
 use crate::batch::{Part, Plan};
-use crate::board::{Errand, Job};
+use crate::board::{Errand, Job, Urgency};
 use crate::cutter::Cutter;
 use crate::halos::Exchange;
 use crate::lane::Lane;
@@ -105,7 +105,7 @@ impl Block {
             }
         }
         if exchange.keeps() {
-            let (errand, progress) = (Errand::Keep(exchange, self.writing()), self.progress(0));
+            let (errand, progress) = (Errand::Keep(exchange, Urgency::Forward), self.progress(0));
             received.extend(self.last_writes[0].replace(progress.clone()).map(Wait::for_end));
             jobs.push(Job { errand, progress, waits: received, turn: 0, end: 1 });
         }
@@ -197,7 +197,8 @@ impl Block {
     fn tiling(&self, plan: &SweepPlan, wanted: &Area, lanes: usize) -> Tiling {
         let Self { layout, threads, tuning, team, .. } = self;
         let tiles = match team {
-            Some(_) => Cutter::new((layout, wanted), &plan.usual, lanes, tuning).tiles(),
+            Some(_) => Cutter::new((layout, wanted), &plan.usual, lanes, tuning)
+                .tiles(self.is_reverse || !self.has_turned),
             None => tiling::tiles(layout, tiling::extents(layout, &plan.usual, lanes, tuning)),
         };
         let room_bytes = threads.ring_room();

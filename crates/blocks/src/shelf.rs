@@ -276,25 +276,20 @@ impl Block {
         Vec::new()
     }
 
-    /// In reverse no thread may be idle for long, and a write that came last would keep its batch from ending.
-    pub(crate) fn writing(&self) -> Urgency {
-        if self.has_turned { Urgency::Forward } else { Urgency::Writing }
-    }
-
     fn write_share(&mut self, mut unwritten: Unwritten) -> Vec<Job> {
         let Unwritten { fields, slot, shelving, shares, bands, parcels, .. } = &mut unwritten;
         let bands = bands.as_mut().expect("it has begun");
         let write = |band: Band| {
             let field = &fields[band.field];
             let chore = Chore { slot: slot.clone(), band, way: Way::Write(shelving.clone()) };
-            let mut job = self.job_behind(field, Errand::Chore(chore, self.writing()));
+            let mut job = self.job_behind(field, Errand::Chore(chore, Urgency::Forward));
             job.waits.extend(self.last_writes[1].replace(job.progress.clone()).map(Wait::for_end));
             job
         };
         let mut jobs = Vec::from_iter(bands.drain(..bands.len().div_ceil(*shares)).map(write));
         for (field, parcel) in parcels.drain(..parcels.len().div_ceil(*shares)) {
             jobs.push(
-                self.job_behind(&fields[field], Errand::Parcel(parcel, self.writing(), None)),
+                self.job_behind(&fields[field], Errand::Parcel(parcel, Urgency::Forward, None)),
             );
         }
         *shares -= 1;
