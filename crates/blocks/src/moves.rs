@@ -170,7 +170,7 @@ impl Block {
             .map(|nth| (buffers.each_ref().map(|all| all[nth].first()), layers[nth]));
         let (area, homes) = (passing(peers.block, peers.block), homes.collect());
         self.copy(Staying { area, layouts, homes, is_reverse: self.is_reverse }, &buffers, jobs);
-        buffers[0].iter().zip(directions).for_each(|(it, way)| it.uses().is_reverse = way);
+        buffers[0].iter().zip(directions).for_each(|(it, way)| it.uses().is_reverse |= way);
     }
 
     /// Adds a job for each band of rows, so that the batch can follow the last one down the rows.
