@@ -119,6 +119,10 @@ impl Volume for Recycled {
     fn free_bytes(&self) -> u64 {
         self.file.free_bytes()
     }
+
+    fn held_bytes(&self) -> u64 {
+        self.file.held_bytes()
+    }
 }
 
 fn chunks_of(offset: u64, len: u64) -> Range<u64> {
