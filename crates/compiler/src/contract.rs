@@ -8,6 +8,9 @@ use crate::writer::{Writer, at_position};
 use ebbtide_ir::{Binary, Block, DType, Inst, Op, Reduction, Sweeps, Tables, Value};
 use rustc_hash::FxHashMap;
 
+/// A factor of so many operations may be made again in a neighbouring cell.
+const LIGHT: usize = 6;
+
 pub fn contract(sweeps: &mut Sweeps) {
     crate::regroup::for_each_reverse_step(sweeps, |step, tables, mut times| {
         step.insts.iter().for_each(|inst| times.learn(inst, tables));
@@ -46,8 +49,8 @@ fn add_early(step: &mut Block, tables: &Tables, times: &Times) {
 struct Product {
     factors: [Value; 2],
     scaled: bool,
-    /// The window through which the first factor is seen. The second is then the same everywhere.
-    window: Option<Op>,
+    /// The offset at which both factors are read.
+    offset: Option<[isize; 2]>,
     users: usize,
 }
 
@@ -65,24 +68,63 @@ fn adds(inst: &Inst, product: Value, tables: &Tables) -> bool {
     }
 }
 
+/// Tells which products are as cheap to make in a neighbouring cell as to read from there.
+struct Shifting<'a> {
+    tables: &'a Tables,
+    users: FxHashMap<Value, usize>,
+    /// The operations on as many layers that make each value of the step's inputs.
+    costs: FxHashMap<Value, usize>,
+}
+
+impl<'a> Shifting<'a> {
+    fn of(step: &Block, tables: &'a Tables) -> Self {
+        let mut this = Self { tables, users: Default::default(), costs: Default::default() };
+        for inst in &step.insts {
+            inst.args.iter().for_each(|&arg| *this.users.entry(arg).or_default() += 1);
+            let own = match inst.op {
+                Op::Const(_) | Op::Window { .. } | Op::Reshape | Op::Broadcast => 0,
+                Op::Unary(f) => f.definition().traits.cost,
+                Op::Binary(f) => f.definition().traits.cost,
+                Op::Select | Op::MulAdd { .. } => 1,
+                _ => LIGHT + 1,
+            };
+            for &out in &inst.outs {
+                let cost = inst.args.iter().map(|&arg| this.cost(arg, out)).sum::<usize>() + own;
+                this.costs.insert(out, cost.min(LIGHT + 1));
+            }
+        }
+        this
+    }
+
+    fn cost(&self, value: Value, user: Value) -> usize {
+        let is_as_wide = self.tables[value].elements() >= self.tables[user].elements();
+        self.costs.get(&value).copied().filter(|_| is_as_wide).unwrap_or(0)
+    }
+
+    /// A cotangent with several users is stored in place of its products.
+    fn suits(&self, &Product { factors: [g, factor], .. }: &Product) -> bool {
+        !self.tables[factor].is_field || self.users[&g] > 2 && self.cost(factor, g) <= LIGHT
+    }
+}
+
 /// The products that are only ever added to something. One with another user is made anyway.
 fn products(step: &Block, tables: &Tables, times: &Times) -> FxHashMap<Value, Product> {
     let mut products = FxHashMap::<Value, Product>::default();
-    let is_shift = |inst: &Inst, product: &Product| {
-        matches!(inst.op, Op::Window { .. })
-            && is_sum(inst, tables)
-            && product.window.is_none()
-            && !product.scaled
-            && !tables[product.factors[1]].is_field
+    let shifting = Shifting::of(step, tables);
+    let shift = |inst: &Inst, product: &Product| {
+        let Op::Window { offset } = &inst.op else { return None };
+        let suits = is_sum(inst, tables) && product.offset.is_none() && shifting.suits(product);
+        offset.last_chunk().copied().filter(|_| suits)
     };
-    let mut others = step.results.clone();
+    let (mut others, mut shifted) = (step.results.clone(), Vec::new());
     for inst in &step.insts {
         for value in inst.uses() {
             let Some(product) = products.get_mut(&value) else { continue };
             product.users += 1;
-            if is_shift(inst, product) {
-                let moved = Product { window: Some(inst.op.clone()), users: 0, ..product.clone() };
+            if let offset @ Some(_) = shift(inst, product) {
+                let moved = Product { offset, users: 0, ..product.clone() };
                 products.insert(inst.outs[0], moved);
+                shifted.push([value, inst.outs[0]]);
             } else if !adds(inst, value, tables) {
                 others.push(value);
             }
@@ -94,10 +136,15 @@ fn products(step: &Block, tables: &Tables, times: &Times) -> FxHashMap<Value, Pr
             && times.of(inst.outs[0]).lag.is_some()
         {
             let (factors, scaled) = ([inst.args[at], inst.args[1 - at]], f == Binary::Scale);
-            products.insert(inst.outs[0], Product { factors, scaled, window: None, users: 0 });
+            products.insert(inst.outs[0], Product { factors, scaled, offset: None, users: 0 });
         }
     }
     others.iter().for_each(|value| _ = products.remove(value));
+    for [value, moved] in shifted {
+        if !products.contains_key(&value) {
+            products.remove(&moved);
+        }
+    }
     products
 }
 
@@ -106,14 +153,17 @@ fn take_in(inst: &mut Inst, products: &FxHashMap<Value, Product>, writer: &mut W
         Some((at, products.get(&arg).filter(|_| adds(inst, arg, writer.tables))?))
     });
     let Some((at, product)) = added.min_by_key(|(_, product)| product.users) else { return };
-    let Product { factors: [mut a, b], scaled, window, .. } = product.clone();
+    let Product { factors, scaled, offset, .. } = product.clone();
     let op = inst.op.clone();
     if !scaled && !matches!(op, Op::Binary(_)) {
         return;
     }
-    if let Some(window) = window {
-        a = writer.push(window, &[a], Some(writer.tables[a].clone()))[0];
-    }
+    let [a, b] = factors.map(|x| match (offset, writer.tables[x].clone()) {
+        (Some(offset), ty) if ty.is_field => {
+            writer.window(x, &[&vec![0; ty.shape.len() - 2], &offset[..]].concat(), &ty.to_shape())
+        }
+        _ => x,
+    });
     (inst.op, inst.args) = match op {
         Op::Binary(f) => {
             let [negates_addend, negates_product] = [0, 1].map(|own| f == Binary::Sub && at == own);

@@ -11,6 +11,7 @@ mod contract;
 mod flips;
 mod fusion;
 mod known;
+mod literals;
 mod overlap;
 mod reads;
 mod regroup;

@@ -6,13 +6,17 @@
 //! depends on the program alone, and forward values keep their bits.
 
 mod by_parts;
+mod factors;
+mod products;
 mod terms;
 #[cfg(test)]
 mod tests;
 pub mod timing;
 
+use crate::literals::{Literals, literals};
 use crate::writer::{Writer, at_position};
 use ebbtide_ir::{Binary, Block, Inst, Op, Reduction, Region, Sweeps, Tables, Value};
+use products::Multiple;
 use rustc_hash::FxHashMap;
 use terms::Sum;
 use timing::Times;
@@ -21,8 +25,12 @@ pub use terms::is_sum;
 
 pub fn regroup(sweeps: &mut Sweeps) {
     for_each_reverse_step(sweeps, by_parts::sum_by_parts);
+    let literals = literals(sweeps);
     for_each_reverse_step(sweeps, |step, tables, times| {
-        Regrouper::new(step, tables, times).block(step)
+        factors::move_factors(step, tables, times, &literals)
+    });
+    for_each_reverse_step(sweeps, |step, tables, times| {
+        Regrouper::new(step, tables, times, &literals).block(step)
     });
 }
 
@@ -50,7 +58,9 @@ struct Uses {
 struct Regrouper<'a> {
     writer: Writer<'a>,
     times: Times,
+    literals: &'a Literals,
     uses: FxHashMap<Value, Uses>,
+    multiples: FxHashMap<Value, Multiple>,
     /// The sums that later ones may take apart. Each is written once something else needs it.
     sums: FxHashMap<Value, Sum>,
     /// What stands for each sum that has been written.
@@ -60,7 +70,7 @@ struct Regrouper<'a> {
 }
 
 impl<'a> Regrouper<'a> {
-    fn new(step: &Block, tables: &'a mut Tables, times: Times) -> Self {
+    fn new(step: &Block, tables: &'a mut Tables, times: Times, literals: &'a Literals) -> Self {
         let mut uses = FxHashMap::<Value, Uses>::default();
         let within = step.insts.iter().flat_map(|inst| {
             let is_other = !terms::is_sum(inst, tables);
@@ -70,8 +80,8 @@ impl<'a> Regrouper<'a> {
             let uses = uses.entry(value).or_default();
             (uses.all, uses.others) = (uses.all + 1, uses.others + usize::from(is_other));
         }
-        let (sums, names, patches) = Default::default();
-        Self { writer: Writer::new(tables), times, uses, sums, names, patches }
+        let (multiples, sums, names, patches) = Default::default();
+        Self { writer: Writer::new(tables), times, literals, uses, multiples, sums, names, patches }
     }
 
     fn block(mut self, step: &mut Block) {
@@ -100,6 +110,7 @@ impl<'a> Regrouper<'a> {
         if is_cotangent && self.follow_layers(&mut inst) {
             return self.inst(inst);
         }
+        self.note_multiple(&inst);
         self.writer.insts.push(inst);
     }
 

@@ -11,10 +11,10 @@ use ebbtide_kernels::REACH;
 const MOST_SHARED_TERMS: usize = 4;
 
 #[derive(Clone, Copy)]
-struct Term {
-    value: Value,
-    offset: [isize; 2],
-    is_negative: bool,
+pub struct Term {
+    pub value: Value,
+    pub offset: [isize; 2],
+    pub is_negative: bool,
 }
 
 impl From<Value> for Term {
@@ -120,7 +120,13 @@ impl Regrouper<'_> {
 
         let mut total = None;
         for alike in terms.chunk_by(|a, b| a.0 == b.0) {
-            let part = alike.iter().map(|&(_, term)| term).reduce(|a, b| self.add(a, b));
+            let alike = self.factored(&Vec::from_iter(alike.iter().map(|&(_, term)| term)));
+            if alike[0].offset == [0, 0] {
+                // Each product then has something to be added to.
+                total = total.into_iter().chain(alike).reduce(|a, b| self.add(a, b));
+                continue;
+            }
+            let part = alike.into_iter().reduce(|a, b| self.add(a, b));
             let part = self.shifted(part.expect("no chunk is empty"));
             total = Some(total.map_or(part, |total| self.add(total, part)));
         }
@@ -133,7 +139,7 @@ impl Regrouper<'_> {
     }
 
     /// Adds terms with one offset. The result is negative only if both are.
-    fn add(&mut self, a: Term, b: Term) -> Term {
+    pub fn add(&mut self, a: Term, b: Term) -> Term {
         let (a, b) = if a.is_negative && !b.is_negative { (b, a) } else { (a, b) };
         let f = if a.is_negative == b.is_negative { Binary::Add } else { Binary::Sub };
         Term { value: self.apply(Op::Binary(f), &[a.value, b.value]), ..a }

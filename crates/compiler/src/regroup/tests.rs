@@ -38,7 +38,7 @@ fn random_step(rng: &mut Rng, b: &mut Builder, state: Value, g: Value) -> Built<
         let [x, y] = [(); 2].map(|()| values[values.len() - 1 - rng.usize(..values.len().min(4))]);
         let layer = rng.usize(..SHAPE[0]);
         let region = [layer..layer + 1, 0..SHAPE[1], 0..SHAPE[2]].map(Span::from);
-        values.push(match rng.u8(..14) {
+        values.push(match rng.u8(..17) {
             0..3 if reach + 5 <= MARGIN => {
                 let far = if rng.u8(..4) == 0 { 5 } else { 1 };
                 reach += far as usize;
@@ -57,6 +57,31 @@ fn random_step(rng: &mut Rng, b: &mut Builder, state: Value, g: Value) -> Built<
                 let product = b.binary(Binary::Scale, x, factor)?;
                 let sum = b.reduce(Reduction::Sum, product, 0)?;
                 b.binary(Binary::Add, y, sum)?
+            }
+            14 => {
+                let (zero, product) = (b.float(0.0), b.binary(Binary::Scale, x, state)?);
+                let test = b.binary(Binary::Less, zero, state)?;
+                let sides = [b.select(test, product, zero)?, b.select(test, zero, product)?];
+                b.binary(Binary::Sub, sides[0], sides[1])?
+            }
+            15 | 16 => {
+                let flat = b.slice(state, &region)?;
+                let reverse = rng.bool();
+                let mut sum = b.cumsum(x, 0, reverse)?;
+                for _ in 0..rng.usize(1..4) {
+                    let number = b.float([-2.0, 0.5, -1.0][rng.usize(..3)]);
+                    let factor = [state, flat][rng.usize(..2)];
+                    let factor = [factor, number, b.binary(Binary::Mul, number, factor)?];
+                    let term = b.binary(Binary::Scale, x, factor[rng.usize(..3)])?;
+                    let term = match rng.u8(..4) {
+                        0 => b.binary(Binary::Mul, term, number)?,
+                        1 => b.cumsum(term, 0, reverse)?,
+                        _ => term,
+                    };
+                    sum =
+                        b.binary(if rng.bool() { Binary::Add } else { Binary::Sub }, sum, term)?;
+                }
+                sum
             }
             9 => {
                 let running = b.cumsum(x, 0, rng.bool())?;
@@ -164,4 +189,45 @@ fn a_term_is_added_as_soon_as_it_is_made() {
     contract(&mut sweeps);
     let names = Vec::from_iter(step_of(&sweeps).insts.iter().map(|inst| inst.op.name()));
     assert_eq!(names, ["mul_add", "exp"]);
+}
+
+fn operations(sweeps: &Sweeps) -> Vec<&str> {
+    let names = step_of(sweeps).insts.iter().map(|inst| inst.op.name());
+    names.filter(|&name| name != "const").collect()
+}
+
+#[test]
+fn a_stencils_cotangent_takes_one_multiply_add_for_each_neighbour() {
+    let mut sweeps = sweeps(|b, state, g| {
+        let (number, product) = (b.float(2.0), b.binary(Binary::Scale, g, state)?);
+        let (twice, mut sum) = (b.binary(Binary::Mul, g, number)?, g);
+        for (f, by) in [(Binary::Add, 1), (Binary::Sub, -1)] {
+            let terms = b.binary(f, twice, product)?;
+            let moved = b.window(terms, &[0, 0, by], &SHAPE)?;
+            sum = b.binary(Binary::Add, sum, moved)?;
+        }
+        Ok(vec![sum])
+    });
+    regroup(&mut sweeps);
+    contract(&mut sweeps);
+    let mut names = operations(&sweeps);
+    names.retain(|&name| name != "window");
+    names.sort_unstable();
+    assert_eq!(names, ["add", "mul_add", "mul_add", "sub"]);
+}
+
+#[test]
+fn only_a_choice_that_passes_a_product_to_one_side_or_the_other_moves_to_its_factor() {
+    let mut sweeps = sweeps(|b, state, g| {
+        let zero = b.float(0.0);
+        let test = b.binary(Binary::Less, zero, state)?;
+        let (both, one) = (b.binary(Binary::Scale, g, state)?, b.binary(Binary::Scale, g, state)?);
+        [[both, zero], [zero, both], [one, zero]]
+            .map(|[x, y]| b.select(test, x, y))
+            .into_iter()
+            .collect()
+    });
+    regroup(&mut sweeps);
+    let wanted = ["less", "scale", "select", "scale", "select", "scale", "select"];
+    assert_eq!(operations(&sweeps), wanted);
 }

@@ -6,10 +6,11 @@ use rustc_hash::FxHashMap;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time {
+    /// The loops along the row that must end before it. Times are ordered by this first, so that a
+    /// stage adds up all the terms that it can make, and a later one need not read their rows.
+    stage: usize,
     /// How many rows on it needs the step's incoming cotangents. `None` if it is no cotangent.
     pub lag: Option<isize>,
-    /// The loops along the row that must end before it.
-    stage: usize,
     /// Its pass over the layers in that stage, if it needs one. The odd ones go down.
     pass: usize,
 }

@@ -333,7 +333,18 @@ impl<'a, M: Memory> Body<'a, M> {
             }
         };
         let is_zero = |at: usize| column.steps[column.steps[id].arg(at)].action == Action::Zero;
+        // Whether a choice tests that this side of it is positive.
+        let is_tested = |at: usize| {
+            let test = column.steps[column.steps[id].arg(0)];
+            test.action == Action::Pointwise(Pointwise::Binary(ebbtide_ir::Binary::Less))
+                && column.steps[test.arg(0)].action == Action::Zero
+                && test.arg(1) == column.steps[id].arg(at)
+        };
         let call = match op {
+            Pointwise::Select if is_zero(2) && is_tested(1) => format!("if_positive({})", args[1]),
+            Pointwise::Select if is_zero(1) && is_tested(2) => {
+                format!("unless_positive({})", args[2])
+            }
             // With AVX2, the optimiser would test the mask again to find these out.
             Pointwise::Select if is_zero(2) => format!("keep({}, {})", truth(0), args[1]),
             Pointwise::Select if is_zero(1) => format!("keep(not({}), {})", truth(0), args[2]),

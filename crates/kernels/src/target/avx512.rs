@@ -10,6 +10,8 @@ functions! {
     op_mul(a: V, b: V) -> V = _mm512_mul_pd(a, b);
     minus_product(c: V, a: V, b: V) -> V = _mm512_fnmadd_pd(a, b, c);
     op_div(a: V, b: V) -> V = _mm512_div_pd(a, b);
+    if_positive(x: V) -> V = _mm512_max_pd(x, splat(0.0));
+    unless_positive(x: V) -> V = _mm512_min_pd(splat(0.0), x);
     op_sqrt(x: V) -> V = _mm512_sqrt_pd(x);
     op_neg(x: V) -> V = _mm512_xor_pd(splat(-0.0), x);
     op_abs(x: V) -> V = _mm512_andnot_pd(splat(-0.0), x);

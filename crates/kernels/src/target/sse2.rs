@@ -9,6 +9,8 @@ functions! {
     op_sub(a: V, b: V) -> V = _mm_sub_pd(a, b);
     op_mul(a: V, b: V) -> V = _mm_mul_pd(a, b);
     op_div(a: V, b: V) -> V = _mm_div_pd(a, b);
+    if_positive(x: V) -> V = _mm_max_pd(x, splat(0.0));
+    unless_positive(x: V) -> V = _mm_min_pd(splat(0.0), x);
     op_sqrt(x: V) -> V = _mm_sqrt_pd(x);
     op_neg(x: V) -> V = _mm_xor_pd(splat(-0.0), x);
     op_abs(x: V) -> V = _mm_andnot_pd(splat(-0.0), x);

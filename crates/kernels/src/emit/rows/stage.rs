@@ -61,11 +61,14 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
     let mut flat = memory.prefetch(if passes.passes.is_empty() { 0 } else { FLAT_PREFETCHES }, 1);
     let body = Body::new(context.graph, stage, memory, &in_pass);
     let kept = body.column_elements;
+    // The processor fetches ahead only where addresses keep going one way.
+    let is_backward = passes.passes.first().is_some_and(|pass| pass.reverse == Some(true));
+    let sign = if is_backward { "-" } else { "" };
     // The processor foresees no lone line, and the passes would wait for each.
     let mut ends = String::new();
     for &[nth, layers, k] in body.memory.lone.iter().filter(|_| !passes.passes.is_empty()) {
         let (text, by) = if layers == 1 { (&mut flat, "GROUP") } else { (&mut ends, "LANES") };
-        let next = format!("x{layers}{EACH}, {layers}, {abreast} * {by}, {k}");
+        let next = format!("x{layers}{EACH}, {layers}, {sign}{abreast} * {by}, {k}");
         line!(text, "fetch(vector(row(rows, {nth}), {next}));");
     }
     // The vectors of a group share each line of a flat row.
@@ -82,16 +85,26 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
         text,
         "pub unsafe extern \"C\" fn run(rows: *const *mut f64, from: isize, to: isize, numbers: *const f64, scratch: *mut f64) {{"
     );
+    let (ends, goes_on, within) = match is_backward {
+        true => ("[last, first]", "x >= last", "max"),
+        false => ("[first, last]", "x <= last", "min"),
+    };
     line!(
         text,
-        "align_stack();\nlet mut x = if from < to {{ floor(from) }} else {{ to }};\nwhile x < to {{"
+        "align_stack();\nif from >= to {{ return }}\nlet {ends} = [floor(from), floor(to - 1)];"
     );
+    line!(text, "let mut x = first;\nwhile {goes_on} {{");
     for nth in 0..abreast {
         // At the end of the row, the last vector is made again.
-        let x = if nth == 0 { "x".into() } else { format!("floor(to - 1).min(x + {nth} * LANES)") };
+        let x =
+            if nth == 0 { "x".into() } else { format!("last.{within}(x + {sign}{nth} * LANES)") };
         line!(text, "let (x_{nth}, kept_{nth}) = ({x}, at(scratch, {}));", nth * kept);
     }
-    line!(text, "{}{statements}x = index(x + {abreast} * LANES);\n}}}}", for_each(&flat, abreast));
+    line!(
+        text,
+        "{}{statements}x = index(x + {sign}{abreast} * LANES);\n}}}}",
+        for_each(&flat, abreast)
+    );
 
     let placed = column.steps.iter().zip(&passes.place).filter(|(_, place)| place.is_some());
     let work = placed.map(|(step, _)| step.layers).sum();
