@@ -7,10 +7,12 @@ use crate::Block;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// The queue has no more batches than have ended in so many ticks.
 const TICKS: usize = 30;
+/// The same where faults are frequent.
+const FEW_TICKS: usize = 5;
 
 /// Whoever has the clock calls [`tick`](Self::tick) ten times a second.
 #[derive(Default)]
@@ -19,13 +21,19 @@ pub struct Pace {
     /// How many batches had ended at each of the last ticks.
     marks: Mutex<VecDeque<u64>>,
     before: AtomicU64,
+    is_short: AtomicBool,
 }
 
 impl Pace {
+    /// Before the first tick.
+    pub fn shorten(&self) {
+        self.is_short.store(true, Relaxed);
+    }
+
     pub fn tick(&self) {
         let marks = &mut *self.marks.lock();
         marks.push_back(self.ended.load(Relaxed));
-        if marks.len() > TICKS {
+        if marks.len() > if self.is_short.load(Relaxed) { FEW_TICKS } else { TICKS } {
             self.before.store(marks.pop_front().expect("there are some"), Relaxed);
         }
     }

@@ -26,6 +26,8 @@ pub struct FailureDetector {
     pub began: Option<Instant>,
     /// The leader before, which had been silent for a whole election when this term began.
     pub predecessor: Option<NodeId>,
+    /// For how long that one had answered no call by then.
+    predecessors_silence: Option<(NodeId, Ticks)>,
     /// Whether there are other controllers, who must have called a node before it is given up on.
     pub needs_opinions: bool,
     opinions: BTreeMap<Boot, Opinion>,
@@ -77,6 +79,17 @@ impl FailureDetector {
         self.missed.remove(&beat.member.boot);
         self.closed.remove(&beat.member.boot);
         self.opinions.remove(&beat.member.boot);
+    }
+
+    pub fn inherit(&mut self, silence: Option<(NodeId, Duration)>) {
+        self.predecessors_silence =
+            silence.map(|(id, it)| (id, it.div_duration_f32(TICK) as Ticks));
+    }
+
+    /// What a deposed leader has had of its time before this term.
+    fn earlier_silence(&self, member: &Member) -> Ticks {
+        let its = self.predecessors_silence.filter(|it| it.0 == member.id);
+        its.filter(|_| self.is_deposed(member)).map_or(0, |it| it.1)
     }
 
     fn slack(&self) -> u32 {
@@ -222,7 +235,9 @@ impl FailureDetector {
             false => 0.0,
         };
         let patience = UNANSWERED + (missing * REGROWTH as f64) as Ticks;
-        if !late.iter().all(|m| self.is_unanswering(m, patience) && self.may_give_up_on(m)) {
+        // An election has shown that most controllers do not hear that leader.
+        let is_agreed = |it: &Member| self.may_give_up_on(it) || self.earlier_silence(it) > 0;
+        if !late.iter().all(|it| self.is_unanswering(it, patience) && is_agreed(it)) {
             return Vec::new();
         }
         self.replaced.extend(&gone);
@@ -232,7 +247,7 @@ impl FailureDetector {
     fn is_unanswering(&self, member: &Member, patience: Ticks) -> bool {
         let due = self.heard.get(&member.boot).map(|heard| heard.next_by);
         let since = due.max(self.answered.get(&member.boot).copied()).unwrap_or(0);
-        self.is_late(member) && self.now > since + patience
+        self.is_late(member) && self.now + self.earlier_silence(member) > since + patience
     }
 
     /// One that answers has only stepped aside.

@@ -40,6 +40,7 @@ mod tests;
 mod transcript;
 mod transcription;
 mod turnstile;
+mod vigil;
 mod voters;
 mod witnesses;
 
@@ -111,6 +112,8 @@ pub struct Controller {
     bulletins: watch::Sender<u64>,
     /// When it last led, or was called by a leader.
     last_led: Mutex<Option<Instant>>,
+    /// A leader that has answered none of its calls, and for how long.
+    silent_leader: Mutex<Option<(NodeId, Duration)>>,
     /// Wakes the scheduler when the soft state changes in a way that could start a job.
     news: Notify,
     /// Wakes the heartbeats that are held, when some node has been missed.
@@ -150,6 +153,7 @@ impl Controller {
             leases: watch::Sender::default(),
             bulletins: watch::Sender::default(),
             last_led: Mutex::default(),
+            silent_leader: Mutex::default(),
             news: Notify::new(),
             misses: Notify::new(),
             calls: Notify::new(),
@@ -198,6 +202,7 @@ impl Controller {
         futures::join!(
             self.schedule(raft),
             self.probe(raft),
+            self.keep_vigil(raft),
             self.step_aside_if_unfit(raft),
             self.step_aside_for_the_absent(raft),
             self.fall_silent_if_stalled(raft),
@@ -301,6 +306,7 @@ impl Controller {
         if soft_state.term != term {
             tracing::info!(event = "leading");
             *soft_state = SoftState::new(term);
+            soft_state.detector.inherit(self.silent_leader.lock().unwrap().take());
             self.transcription.send_replace(transcription::Transcription::new(
                 self.node.random().max(1),
                 stamp + 1,

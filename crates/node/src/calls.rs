@@ -300,6 +300,10 @@ impl store::Peers for Calls {
         self.node.upgrade().map_or(1, |node| node.slack())
     }
 
+    fn are_busy(&self) -> bool {
+        self.node.upgrade().is_some_and(|node| node.known.borrow().view.busy)
+    }
+
     fn draining(&self) -> BTreeSet<String> {
         self.node.upgrade().map_or_else(BTreeSet::new, |node| node.draining())
     }

@@ -51,6 +51,10 @@ impl Manifest {
         self.fixed.values().chain(self.moving.values()).flatten().copied().collect()
     }
 
+    fn part(&self, part: Part) -> &Pieces {
+        if part == Part::Fixed { &self.fixed } else { &self.moving }
+    }
+
     pub fn is_careful(&self) -> bool {
         self.variant & Self::CAREFUL != 0
     }

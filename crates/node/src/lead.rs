@@ -35,6 +35,7 @@ use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Command, Member, Report, Seat, Setback};
 use ebbtide_controller::{Allocation, EpochStatus};
 use ebbtide_protocol::orders::{Merging, Order, Planned, RunConfig};
+use ebbtide_protocol::timeouts::FAULTS_FREQUENT;
 use ebbtide_protocol::{Effort, Error, PROCESS_BYTES, Profile, Result, Spent, Stage};
 use ebbtide_store::{Blob, Group};
 use futures::future::FutureExt;
@@ -241,13 +242,6 @@ impl Lead {
         *self.seats_of_workers.lock().unwrap() = planned.workers.iter().map(|w| w.seat).collect();
         self.timesheet.lock().unwrap().expect(planned);
 
-        let spawn = self.ask_all::<Vec<u16>>(|seat| Task::Spawn(portions[seat].len()));
-        let (ports, ()) = futures::try_join!(spawn, self.deliver_inputs(&portions))?;
-        let peers = seats.iter().zip(ports).flat_map(|(seat, ports)| {
-            let host = host_of(&seat.address);
-            ports.into_iter().map(move |port| format!("{host}:{port}"))
-        });
-        let peers: Vec<_> = peers.collect();
         let configs = ready.kernels.iter().map(|(&vectors, kernels)| {
             let config = RunConfig {
                 job: *job,
@@ -255,7 +249,8 @@ impl Lead {
                 plan: planned.plan.clone(),
                 kernels: kernels.clone(),
                 placement: placement.clone(),
-                peers: peers.clone(),
+                peers: Vec::new(),
+                expects_faults: self.expects_faults(),
                 delays: spec.layout.delays,
                 resume: self.allocation.resume.iter().map(|it| it.reached.boundary).collect(),
             };
@@ -268,14 +263,23 @@ impl Lead {
             let resume = excerpts(resume, &portions);
             Task::Start(Box::new(Start { vectors, portions, resume, writers }))
         };
+        let (ports, ..) = futures::try_join!(
+            self.ask_all::<Vec<u16>>(|seat| Task::Spawn(portions[seat].len())),
+            self.ask_all::<()>(start),
+            self.deliver_inputs(&portions),
+            self.ask_all::<()>(|_| Task::Configure(configs.clone())),
+        )?;
+        let peers = seats.iter().zip(ports).flat_map(|(seat, ports)| {
+            let host = host_of(&seat.address);
+            ports.into_iter().map(move |port| format!("{host}:{port}"))
+        });
+        let peers = Vec::from_iter(peers);
         self.tell(|status| {
             status.steps = planned.steps;
             status.spent.threads = planned.workers.iter().map(|portion| portion.threads).sum();
         });
-        self.ask_all::<()>(|_| Task::Configure(configs.clone())).await?;
-        self.ask_all::<()>(start).await?;
         // Together, or the first would take those that are still being served for broken links.
-        self.ask_all::<()>(|_| Task::Run).await?;
+        self.ask_all::<()>(|_| Task::Run(peers.clone())).await?;
         if resume.is_empty() {
             self.tell(|status| status.stage = Stage::Running);
         }
@@ -454,6 +458,12 @@ impl Lead {
         const MOST_TRIED: usize = 48;
         let full = self.allocation.causes.iter().filter(|cause| matches!(cause, Cause::Full(_)));
         full.count() + 1 < self.node.shelves_up().min(MOST_TRIED)
+    }
+
+    /// Whether they have come so often that a short queue is worth more than a deep one.
+    fn expects_faults(&self) -> bool {
+        let Allocation { recoveries, earlier, .. } = self.allocation;
+        recoveries > 1 && earlier.total_s() < (FAULTS_FREQUENT * recoveries).as_secs_f64()
     }
 
     fn spans_machines(&self) -> bool {

@@ -75,12 +75,12 @@ pub type SeatError = (usize, EpochError);
 
 impl Task {
     pub fn is_numbered(&self) -> bool {
-        matches!(self, Self::Spawn(_) | Self::Run | Self::Propose | Self::Capture(_))
+        matches!(self, Self::Spawn(_) | Self::Run(_) | Self::Propose | Self::Capture(_))
     }
 
     /// Whether it is large and the same for every seat, and so is sent once to a branch.
     pub fn is_common(&self) -> bool {
-        matches!(self, Self::Configure(_))
+        matches!(self, Self::Configure(_) | Self::Run(_))
     }
 
     /// Those that other seats' tasks may have too.

@@ -51,12 +51,12 @@ pub enum Task {
     Fetch(Arrays<Delivery>),
     /// Starts this many workers, and gives their ports.
     Spawn(usize),
-    /// Delivers what the workers of all machines need, for each width of vectors.
+    /// Delivers what the workers of all machines need, for each width of vectors, but for their peers.
     Configure(BTreeMap<Vectors, RunConfig>),
-    /// Delivers what these alone need.
+    /// Delivers what these alone need, and begins to fetch their checkpoint.
     Start(Box<Start>),
-    /// Has them begin.
-    Run,
+    /// Has them begin, given each worker's `host:port`.
+    Run(Vec<String>),
     /// Keeps a deal for a later `Recall`.
     Retain(Hash, Deal),
     /// Keeps an estate for a later `Inherit`.
@@ -132,9 +132,8 @@ pub struct WorkerGroup {
     /// Until the workers begin.
     start: Mutex<Option<Box<Start>>>,
     configs: Mutex<BTreeMap<Vectors, RunConfig>>,
-    /// Set when they do.
     stored: OnceLock<Stored>,
-    /// Each worker's `host:port`, from then on too.
+    /// Each worker's `host:port`, once they begin.
     pub peers: OnceLock<Vec<String>>,
     pub handles: tokio::sync::Mutex<Vec<WorkerHandle>>,
     pub capturing: watch::Sender<Capturing>,
@@ -245,13 +244,16 @@ impl WorkerGroup {
             Task::Spawn(count) => wire::encode(&self.spawn(node, count).await),
             Task::Configure(configs) => {
                 *self.configs.lock().unwrap() = configs;
+                self.stopwatch.note("kernels");
                 wire::encode(&Ok::<_, EpochError>(()))
             }
-            Task::Start(start) => {
+            Task::Start(mut start) => {
+                let resume = std::mem::take(&mut start.resume);
+                self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume));
                 *self.start.lock().unwrap() = Some(start);
                 wire::encode(&Ok::<_, EpochError>(()))
             }
-            Task::Run => wire::encode(&self.run(node).await),
+            Task::Run(peers) => wire::encode(&self.run(node, peers).await),
             Task::Retain(key, deal) => {
                 node.deals.retain(key, deal);
                 wire::encode(&Ok::<_, EpochError>(()))
@@ -379,14 +381,13 @@ impl WorkerGroup {
         .await
     }
 
-    async fn run(&self, node: &Node) -> Result<(), EpochError> {
+    async fn run(&self, node: &Node, peers: Vec<String>) -> Result<(), EpochError> {
         let start = self.start.lock().unwrap().take().ok_or_else(EpochError::out_of_turn)?;
-        let Start { vectors, portions, resume, writers } = *start;
+        let Start { vectors, portions, writers, .. } = *start;
         let config = std::mem::take(&mut *self.configs.lock().unwrap()).remove(&vectors);
-        let config = config.ok_or_else(EpochError::out_of_turn)?;
+        let config = RunConfig { peers, ..config.ok_or_else(EpochError::out_of_turn)? };
         self.stopwatch.note("run");
         self.peers.get_or_init(|| config.peers.clone());
-        self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume));
         let handles = self.handles.lock().await;
         let inputs = self.inputs.lock().unwrap();
         let inputs =

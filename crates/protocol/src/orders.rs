@@ -298,6 +298,8 @@ pub struct RunConfig {
     pub placement: Vec<u32>,
     /// Each worker's `host:port`.
     pub peers: Vec<String>,
+    /// Blocks then queue little work, since a checkpoint waits for all of it.
+    pub expects_faults: bool,
     pub delays: Option<u64>,
     /// The stored checkpoints, in order. The ranks go on from the last.
     pub resume: Vec<Boundary>,

@@ -19,6 +19,8 @@ pub const RAFT_HEARTBEAT: Duration = ms(250);
 pub const ELECTION_MIN: Duration = secs(1);
 /// Candidates draw their time up to this, so that they seldom stand together.
 pub const ELECTION_MAX: Duration = secs(2);
+/// Controllers that have found their leader silent stand one after another, so far apart.
+pub const CANDIDATES_APART: Duration = ms(200);
 /// A follower syncs before it answers, which on a slow disk takes many heartbeats.
 pub const RAFT_REPLY_PATIENCE: Duration = secs(3);
 /// For a follower to take in more of the whole ledger, or to store it.
@@ -233,6 +235,8 @@ pub const SPEEDS_WATCHED: (Duration, Duration) = (secs(2), mins(2));
 pub const SPEEDS_AVERAGED: Duration = secs(30);
 /// Then a machine counts as a usual one again, or one that was slow once might never be tried.
 pub const SPEED_KEPT: Duration = mins(15);
+/// A job that has been interrupted this often on average expects more of it.
+pub const FAULTS_FREQUENT: Duration = secs(20);
 /// About what a last checkpoint and the start of the next epoch take.
 pub const RESTART: Duration = ms(1500);
 /// Time for every node to delete the checkpoints that a full disk has made a job shed.

@@ -242,6 +242,11 @@ impl Worker {
         assert!(self.around.resume.set(resume).is_ok(), "a worker starts only once");
     }
 
+    /// Lets blocks take checkpoints more often, though they then hide fewer waits.
+    pub fn shorten_queues(&self) {
+        self.around.counters.iter().for_each(|counters| counters.pace.shorten());
+    }
+
     /// The handle through which other threads take checkpoints while the ranks run.
     pub fn checkpoints(&self) -> Arc<Checkpoints> {
         self.around.checkpoints.clone()

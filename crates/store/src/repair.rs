@@ -27,6 +27,8 @@ const REQUESTS_AT_ONCE: usize = 16;
 /// Small chunks wait only for round trips, so more of them are sent together than of large ones.
 const CHUNKS_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: usize = REQUESTS_AT_ONCE * CHUNK_BYTES;
+/// Beside a job, a checkpoint that is safe from one more loss gets its other copies no faster.
+const LEISURELY_BYTES_A_SECOND: f64 = 12e6;
 /// A holder reads so many for one answer, which must come in time.
 const CHUNKS_IN_A_PROOF: usize = 32;
 /// A chunk that is out of place may have copies on this many of the next nodes.
@@ -66,6 +68,8 @@ pub(crate) struct Repair {
     groups: BTreeMap<Group, Standing>,
     /// Until when each node that has failed is passed over.
     shunned: Mutex<BTreeMap<String, Instant>>,
+    /// When the next chunk that is in no hurry may be sent.
+    leisure: Mutex<Instant>,
     /// Whether a copy counts only once its holder has read it, since this node's is about to go.
     wants_proof: bool,
 }
@@ -114,7 +118,8 @@ type Listings = BTreeMap<String, BTreeSet<ChunkId>>;
 impl Repair {
     pub fn new(shelf: Arc<Shelf>, store: Store) -> Self {
         let (groups, shunned) = Default::default();
-        Self { shelf, store, version: 1, groups, shunned, wants_proof: false }
+        let leisure = Mutex::new(Instant::now());
+        Self { shelf, store, version: 1, groups, shunned, leisure, wants_proof: false }
     }
 
     /// No earlier count or proof holds after this.
@@ -239,7 +244,8 @@ impl Repair {
         let (mut wants, _) = self.count(groups.clone()).await;
         wants.sort_by_key(|want| want.holders.len());
         let room = Semaphore::new(BYTES_AT_ONCE);
-        let sends: Vec<_> = wants.iter_mut().map(|want| self.send(want, &room)).collect();
+        let end = Instant::now() + TURN;
+        let sends: Vec<_> = wants.iter_mut().map(|want| self.send(want, &room, end)).collect();
         let sent: Vec<_> = stream::iter(sends).buffer_unordered(CHUNKS_AT_ONCE).collect().await;
         // A group that could not be listed has no wants, and yet is not in place.
         let touched = BTreeSet::from_iter(wants.iter().map(|want| want.id.group));
@@ -251,10 +257,34 @@ impl Repair {
         sent.contains(&true)
     }
 
-    async fn send(&self, want: &mut Want, room: &Semaphore) -> bool {
+    /// Only checkpoints have a home. A node that is about to go has no time to lose.
+    fn can_wait(&self, want: &Want) -> bool {
+        let is_safe = want.holders.len() >= SAFE_COPIES && !want.is_confined;
+        let stays = !self.shelf.is_shut() && !self.shelf.is_closed();
+        want.id.home.is_some() && is_safe && stays && self.store.peers.are_busy()
+    }
+
+    /// One that can wait is left for the next batch, unless its time comes before the `end`.
+    async fn send(&self, want: &mut Want, room: &Semaphore, end: Instant) -> bool {
+        let is_put_off = |want: &Want| self.can_wait(want) && *self.leisure.lock().unwrap() > end;
+        if is_put_off(want) {
+            return false;
+        }
         let mut held = room.acquire_many(CHUNK_BYTES as u32).await.expect("it is never closed");
         let Ok(Some(sealed)) = self.shelf.get(want.id) else { return false };
         drop(held.split(CHUNK_BYTES.saturating_sub(sealed.payload.len())));
+        if is_put_off(want) {
+            return false;
+        } else if self.can_wait(want) {
+            let takes = sealed.payload.len() as f64 / LEISURELY_BYTES_A_SECOND;
+            let turn = {
+                let next = &mut *self.leisure.lock().unwrap();
+                let turn = Instant::now().max(*next);
+                *next = turn + Duration::from_secs_f64(takes);
+                turn
+            };
+            tokio::time::sleep_until(turn).await;
+        }
         while let Some(taker) = want.nodes.iter().position(|node| !want.holders.contains(node))
             && want.lacking > 0
         {

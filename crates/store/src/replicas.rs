@@ -44,6 +44,10 @@ pub trait Peers: Send + Sync {
     fn slack(&self) -> u32 {
         1
     }
+    /// Whether jobs need the links.
+    fn are_busy(&self) -> bool {
+        false
+    }
     /// Whether a node shows that it can be reached, however busy its disk is.
     async fn hail(&self, _node: &str) -> bool {
         true

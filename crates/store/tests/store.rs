@@ -31,6 +31,7 @@ struct Nodes {
     requests: Mutex<usize>,
     /// What each says that it has free beyond its reserve, if not the truth.
     free: Mutex<Vec<u64>>,
+    are_busy: Mutex<bool>,
 }
 
 #[async_trait]
@@ -42,6 +43,10 @@ impl Peers for Nodes {
 
     fn draining(&self) -> BTreeSet<String> {
         self.draining.lock().unwrap().iter().map(usize::to_string).collect()
+    }
+
+    fn are_busy(&self) -> bool {
+        *self.are_busy.lock().unwrap()
     }
 
     fn zones(&self) -> Zones {
@@ -100,6 +105,7 @@ impl Nodes {
             garbles,
             requests,
             free,
+            are_busy: Mutex::default(),
         })
     }
 
@@ -200,6 +206,30 @@ async fn repair_replaces_a_lost_nodes_copies() {
         nodes.repair(node, KEPT).await;
     }
     assert_eq!(nodes.store(0).copies(blob.chunks(), 3).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_checkpoints_third_copy_gives_way_to_a_job() {
+    let seconds = async |copies, is_checkpoint, are_busy| {
+        let (nodes, bytes) = (Nodes::new(3), content(20 * CHUNK_BYTES));
+        *nodes.down.lock().unwrap() = (copies..3).collect();
+        let (store, held) = (nodes.store(0), Copies { required: copies, wanted: copies });
+        match is_checkpoint {
+            true => store.put_here(GROUP, bytes, held).await.unwrap(),
+            false => store.put(GROUP, bytes, held).await.unwrap(),
+        };
+        nodes.down.lock().unwrap().clear();
+        *nodes.are_busy.lock().unwrap() = are_busy;
+        let (mut upkeep, start) = (nodes.upkeep(0), tokio::time::Instant::now());
+        upkeep.tend(&[(GROUP, Fate::Kept { copies: copies + 1 })]).await.unwrap();
+        while upkeep.repair(|_| {}).await {}
+        assert_eq!((0..3).map(|node| nodes.files(node).len()).sum::<usize>(), 20 * (copies + 1));
+        start.elapsed().as_secs()
+    };
+    assert_eq!(seconds(2, true, true).await, 1);
+    for (copies, is_checkpoint, are_busy) in [(1, true, true), (2, false, true), (2, true, false)] {
+        assert_eq!(seconds(copies, is_checkpoint, are_busy).await, 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -71,6 +71,9 @@ pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Wor
     if portion.is_profiled {
         ranks.profile(worker);
     }
+    if config.expects_faults {
+        ranks.shorten_queues();
+    }
     if let Some((&from, earlier)) = config.resume.split_last() {
         ranks.resume(Resume { from, earlier: earlier.into(), writers, source: checkpoints });
     }

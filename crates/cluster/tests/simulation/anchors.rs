@@ -12,7 +12,7 @@ use std::time::Duration;
 /// Steps and snapshots. The second can afford its anchors only if a checkpoint empties no queue.
 const ROOMY: [u64; 2] = [6000, 100];
 const CRAMPED: [u64; 2] = [3000, 50];
-const BRIEF: [u64; 2] = [400, 50];
+pub const BRIEF: [u64; 2] = [400, 50];
 const SHELVED: [u64; 2] = [1000, 40];
 /// With room for its borders to slide.
 const UNCRAMPED: [u64; 2] = [400, u64::MAX];
@@ -173,10 +173,10 @@ fn a_machine_may_be_lost_while_another_is_left() {
     job.finish();
 }
 
-struct Reversal {
-    storm: Storm,
-    user: User,
-    job: JobId,
+pub struct Reversal {
+    pub storm: Storm,
+    pub user: User,
+    pub job: JobId,
     checksum: String,
     steps: u64,
 }
@@ -221,12 +221,12 @@ impl Reversal {
         self.user.machines.retain(|&machine| machine != victim);
     }
 
-    fn turned(mut self) -> Self {
+    pub fn turned(mut self) -> Self {
         self.come_to(self.steps);
         self
     }
 
-    fn submit(size: [u64; 2]) -> Self {
+    pub fn submit(size: [u64; 2]) -> Self {
         Self::repeating(size, None)
     }
 
@@ -259,7 +259,7 @@ impl Reversal {
     }
 
     /// Checks the bits, and gives the last status and the repeated steps.
-    fn finish(mut self) -> (Status, u64) {
+    pub fn finish(mut self) -> (Status, u64) {
         let (mut repeats, end) = (0, now() + Duration::from_secs(2000));
         let status = loop {
             let status = until(&mut self.storm, &self.user, self.job, |_| true);

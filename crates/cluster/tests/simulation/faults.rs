@@ -2,11 +2,12 @@
 
 use crate::chance;
 use crate::disk::{Contents, Disk};
-use crate::users::{Excuses, User};
+use crate::excuses::{Excuses, REJOINING};
+use crate::users::User;
 use crate::world::{World, now, tell};
 use ebbtide_node::Node;
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ pub struct Storm {
     /// Whether another machine is then off for minutes.
     pub has_late_witnesses: bool,
     backups: Vec<Contents>,
+    /// When each machine was last off, or at an end of a cut.
+    last_away: BTreeMap<usize, Duration>,
     /// Each with the time at which it ends.
     active: Vec<(Fault, Duration)>,
 }
@@ -144,7 +147,7 @@ impl Storm {
             controllers,
             excuses: excuses.clone(),
         };
-        let (backups, active) = Default::default();
+        let (backups, last_away, active) = Default::default();
         (
             Self {
                 world,
@@ -154,6 +157,7 @@ impl Storm {
                 is_reckless: false,
                 has_late_witnesses: false,
                 backups,
+                last_away,
                 active,
             },
             user,
@@ -332,8 +336,17 @@ impl Storm {
         });
         let off = (0..count).filter(|&it| down[it] || paused[it] || !self.world.is_running(it));
         let harmed = self.victim.filter(|_| self.has_lost_data);
-        if BTreeSet::from_iter(lonely.chain(off).chain(harmed)).len() > 1 {
-            *self.excuses.pair_away.lock().unwrap() = Some(now());
+        let away = BTreeSet::from_iter(lonely.chain(off).chain(harmed));
+        // Either end of a cut may be the one that is done without.
+        let far_ends = self.active.iter().filter_map(|&(fault, _)| match fault {
+            Fault::Cut(_, machine) | Fault::OneWayCut(_, machine) => Some(machine),
+            _ => None,
+        });
+        self.last_away.extend(away.iter().copied().chain(far_ends).map(|it| (it, now())));
+        self.last_away.retain(|_, at| now() < *at + REJOINING);
+        if away.len() > 1 && !shared.workers.written.is_empty() && self.excuses.are_wanted() {
+            let disks = Vec::from_iter(self.world.machines.iter().map(|it| &it.disk));
+            self.excuses.note_absence(self.last_away.keys().copied().collect(), &disks);
         }
         drop(shared);
         for machine in 0..count {

@@ -14,12 +14,14 @@ mod chance;
 mod crowds;
 mod disk;
 mod elections;
+mod excuses;
 mod faults;
 mod keeping;
 mod operators;
 mod outliving;
 mod passing;
 mod reckless;
+mod restarts;
 mod room;
 mod safety;
 mod scenes;
@@ -93,6 +95,7 @@ fn one_seed() {
             .chain([outliving::UNSALVAGED])
             .chain([(RECKLESS, reckless::simulate as fn()), (LATE, reckless::with_late_witnesses)])
             .chain(passing::SCENES)
+            .chain(restarts::SCENES)
             .chain(room::SCENES)
             .chain(safety::SCENES)
             .chain(safety::FORGONE)
@@ -140,6 +143,13 @@ fn no_job_waits_for_a_checkpoint_or_gives_one_up() {
 fn anchors_stand_in_for_lost_snapshots() {
     for (scene, _) in anchors::SCENES {
         assert_all_pass(scene, seeds("0..3"));
+    }
+}
+
+#[test]
+fn a_job_goes_on_soon_where_it_was() {
+    for (scene, _) in restarts::SCENES {
+        assert_all_pass(scene, seeds("0..4"));
     }
 }
 

@@ -1,6 +1,7 @@
 //! Users, who check everything that they are told against the promises.
 
 use crate::disk::Disk;
+use crate::excuses::Excuses;
 use crate::world::{Network, now, tell};
 use crate::{blocks, chance};
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use ebbtide_node::Node;
 use ebbtide_protocol::*;
 use ebbtide_runtime::{self as runtime, Goal, Local, Options, PlannedJob, Tensor};
 use std::cell::Cell;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -31,15 +32,6 @@ pub enum Plan {
     Fail,
     /// The model records so much that its outputs go to disk.
     Record,
-}
-
-/// What the users are allowed to know of the faults, to judge what they see.
-#[derive(Default)]
-pub struct Excuses {
-    /// The hashes of uploads, which stay in the store for an hour.
-    pub uploads: Mutex<Vec<String>>,
-    /// When two machines were last out of reach, or had lost data, so that a checkpoint could be too.
-    pub pair_away: Mutex<Option<Duration>>,
 }
 
 #[derive(Clone)]
@@ -307,10 +299,14 @@ impl User {
         }
         if began {
             let resumed = done(now.resumed_from) >= done(before.checkpoint);
-            // The leader counts a machine as down until it has joined again.
-            let pair_away = *self.excuses.pair_away.lock().unwrap();
-            let is_excused = pair_away.is_some_and(|at| at + Duration::from_secs(10) > seen);
-            assert!(resumed || is_excused, "P4: a job resumes from its last checkpoint");
+            let is_excused = || {
+                let shared = self.network.shared();
+                let of_job = shared.workers.written.iter().filter(|it| it.job == now.job);
+                let parts =
+                    Vec::from_iter(of_job.filter(|it| it.fraction == done(before.checkpoint)));
+                self.excuses.was_stranded(&parts, &self.disks, seen)
+            };
+            assert!(resumed || is_excused(), "P4: a job resumes from its last checkpoint");
             let is_kept = now.note.as_ref().is_some_and(|it| it.contains("checkpoint is kept"));
             let has_passed = done(now.checkpoint) >= done(before.checkpoint);
             assert!(

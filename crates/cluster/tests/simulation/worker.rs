@@ -1,6 +1,7 @@
 //! Workers as tasks, which move their real ranks a little in every turn.
 
 use crate::chance;
+use crate::excuses::Written;
 use crate::world::{CAPACITY, Network, machine_at};
 use bytes::Bytes;
 use ebbtide_comm::testing::MemoryVolume;
@@ -40,6 +41,8 @@ pub struct Workers {
     /// By port.
     pub running: BTreeMap<u16, Presence>,
     pub preparations: usize,
+    pub plans: usize,
+    pub written: Vec<Written>,
     /// How many turns each takes.
     pub preparing_turns: u32,
     /// The hashes of the compiled jobs and kernels that they have made.
@@ -280,6 +283,7 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
         Order::Build(source, isa) => worker::build(&source, isa, Path::new(KERNELS))
             .map(|code| Event::Built(noted(&network, code))),
         Order::Plan(order) => {
+            network.shared().workers.plans += 1;
             worker::plan(Planning { room: with_disk(order.room), ..order }).map(Event::Planned)
         }
         Order::Deal(order) => worker::deal(order).map(Event::Dealt),
@@ -334,6 +338,9 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
     let Order::Run(assignment) = line.next_order().await? else { panic!("an order out of turn") };
     let (me, count) = (assignment.worker, assignment.portion.pieces.len());
     let is_block = assignment.portion.area.is_some();
+    let (job, epoch) = (assignment.config.job, assignment.config.epoch);
+    // Of the pieces of its checkpoint. The fixed ones may serve many.
+    let mut hashes = HashMap::<Part, Vec<String>>::new();
     let Portion { threads, bytes, .. } = assignment.portion;
     port.with(|me| me.load = Some(Load { epoch: assignment.config.epoch, threads, bytes }));
     network.shared().workers.check_that_all_fit(machine);
@@ -447,6 +454,19 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         rested += 1;
         events.push(Event::Pulse(Pulse { due: rested > TURNS_BETWEEN_CHECKPOINTS, ..pulse }));
         for event in events.drain(..) {
+            if let Event::Piece(_, part, piece) = &event {
+                hashes.entry(*part).or_default().push(ebbtide_store::Hash::of(piece).to_string());
+            } else if let Event::Captured(reached, _) = &event {
+                let mut all = hashes.remove(&Part::Moving).unwrap_or_default();
+                all.extend(hashes.values().flatten().cloned());
+                let fraction = reached.map_or(-1.0, |it| it.progress.fraction);
+                network.shared().workers.written.push(Written {
+                    job,
+                    epoch,
+                    fraction,
+                    hashes: all,
+                });
+            }
             line.events.send(event).await.ok()?;
         }
     }

@@ -86,3 +86,32 @@ fn a_series_keeps_a_number_that_is_nearly_as_good_and_slow_machines_come_last() 
     );
     assert!(chosen(&none, 0, 10).iter().all(|&boot| boot >= 10));
 }
+
+#[test]
+fn a_long_job_on_many_machines_leaves_a_spare_which_takes_the_lost_seat() {
+    let seats = |boots: &[Boot], work_s, seated: &[Boot]| {
+        let mut members = Vec::from_iter(boots.iter().map(|&boot| member(boot, 8, 32 << 30)));
+        members.iter_mut().step_by(2).for_each(|it| it.capacity.vectors = Vectors::Avx512);
+        let (mut ledger, forecast) = (Ledger::default(), Some(Forecast { work_s, ..forecast() }));
+        let id = ledger.queue(Spec { forecast, ..spec(512) });
+        let mut job = ledger.jobs[&id].clone();
+        job.seated = seated.into();
+        let offer = |member| Offer { round_trip: Some(ROUND_TRIP), ..idle_offer(member) };
+        let placing = place(&job, &Vec::from_iter(members.iter().map(offer)), None).unwrap();
+        Vec::from_iter(placing.seats.iter().map(|seat| seat.boot))
+    };
+    let all = Vec::from_iter(0..24);
+    assert_eq!(seats(&all[..12], 1e6, &[]).len(), 12, "a spare would cost too much");
+    let mut seated = seats(&all, 1e6, &[]);
+    assert_eq!(seated, all[..23]);
+    seated.reverse();
+    let left = Vec::from_iter(all.iter().copied().filter(|&boot| boot != seated[5]));
+    let after = seats(&left, 1e6, &seated);
+    seated[5] = 23;
+    assert_eq!(after, seated);
+    assert_eq!(
+        seats(&[&left[..], &[24]].concat(), 1e6, &seated),
+        seated,
+        "one that joins is spare"
+    );
+}

@@ -43,6 +43,8 @@ struct Fixed {
     areas: Vec<Area>,
     /// Of that checkpoint's other parts.
     moving: Group,
+    /// Those of both passes that it has saved.
+    steps: u64,
 }
 
 impl Lead {
@@ -77,7 +79,11 @@ impl Lead {
             Duration::from_secs(self.allocation.spec.layout.checkpoint_interval_s.unwrap_or(0));
         let is_fault = |cause: &Cause| !matches!(cause, Cause::Moved | Cause::Redealt);
         let fault = self.allocation.causes.iter().any(is_fault).then_some(self.born);
-        let (mut fixed, mut pacing) = (None, Pacing::new(ready.planned.anchors, fault));
+        let are_blocks = ready.planned.dealer.is_none();
+        let pacing = Pacing::new(ready.planned.anchors, fault);
+        let (mut fixed, mut pacing) = (None, pacing.on_blocks(are_blocks && self.has_own_disks()));
+        // Where the last checkpoint lies, if the job can go on from it, and where the job was at a notice.
+        let (mut saved, mut told) = (None, None);
         let mut stored_at: Option<Instant> = None;
         let mut least = asked;
         // A reason to move that was found during the last checkpoint.
@@ -112,19 +118,25 @@ impl Lead {
                         return EpochError::setback(Cause::Redealt, why);
                     }
                     Some(Move::Shun(failure)) => return failure,
+                    // A notice is short, and another checkpoint would wait for the blocks' whole queue.
+                    Some(Move::Leave(failure)) if are_blocks && told.is_some() && saved >= told => {
+                        return failure;
+                    }
                     _ => {}
                 }
             }
-            let mut taking = pin!(self.checkpoint(ready, number, &mut fixed, ending.is_some()));
+            let mut taking = Box::pin(self.checkpoint(ready, number, &mut fixed, ending.is_some()));
             // A slow machine makes checkpoints long, so it is watched during them too.
             let taken = tokio::select! {
                 biased;
                 taken = &mut taking => taken,
                 reason = &mut last_call, if ending.is_none() => {
-                    found = Some(reason);
-                    taking.await
+                    (found, told) = (Some(reason), self.steps_of_the_furthest());
+                    (&mut taking).await
                 }
             };
+            drop(taking);
+            saved = fixed.as_ref().map(|it| it.steps);
             let spoilt = match taken {
                 Ok(taken) => {
                     taken.map(|taken| taken.into_iter().for_each(|it| pacing.note(it))).err()
@@ -211,6 +223,11 @@ impl Lead {
         let taken =
             |(from, to)| Taken { began: (began, from), ended: (ended, to), held, stored, anchors };
         Ok(committed.map(|()| from.zip(to).map(taken)))
+    }
+
+    fn steps_of_the_furthest(&self) -> Option<u64> {
+        let all = self.seat_statuses.borrow();
+        all.iter().filter_map(|it| it.progress).map(|at| at.forward_steps + at.reversed_steps).max()
     }
 
     /// How far the ranks have come. Only a job on several machines measures its checkpoints by that.
@@ -308,6 +325,7 @@ impl Lead {
                 pieces: manifest.fixed,
                 areas: of_fixed,
                 moving: capture.moving,
+                steps: reached.progress.forward_steps + reached.progress.reversed_steps,
             });
         }
         Ok(())

@@ -14,6 +14,8 @@ const OVERHEAD: f64 = 0.02;
 const FOR_ANCHORS: f64 = 0.01;
 /// By how much a checkpoint slows the ranks while it is stored, if they fill the links by themselves.
 const SLOWING: f64 = 1.0 / 3.0;
+/// The same for blocks in reverse, which have repeats to go on with while a halo is late.
+const SLOWING_IN_REVERSE: f64 = 1.0 / 8.0;
 const GUESSES_KEPT: usize = 9;
 /// The guess weighs as much as so many measurements which scatter by as much as the guess itself.
 const GUESS_WEIGHT: f64 = 2.0;
@@ -24,7 +26,9 @@ const LEAST_STEPS: u64 = 8;
 /// Faults come in runs. After one, the next is expected as long from now as that was ago, or in this time.
 const NEXT_FAULT_S: f64 = 10.0;
 /// Each checkpoint is a command for the controllers.
-const LEAST_ANCHOR_REST: Duration = Duration::from_millis(100);
+const LEAST_REST: Duration = Duration::from_millis(100);
+/// From the start of one to that of the next, for blocks after a fault.
+const CLOSEST: Duration = Duration::from_millis(500);
 
 /// A time, and how far the ranks had come by then.
 pub type Mark = (Instant, Boundary);
@@ -49,6 +53,8 @@ impl Taken {
 
 #[derive(Default)]
 pub struct Pacing {
+    /// They work on during a checkpoint, most of which is the wait for what they had queued.
+    are_blocks: bool,
     anchors: Option<Anchors>,
     /// The start of an epoch that follows a fault.
     fault: Option<Instant>,
@@ -66,8 +72,17 @@ impl Pacing {
         Self { anchors, fault, ..Self::default() }
     }
 
+    pub fn on_blocks(self, are_blocks: bool) -> Self {
+        Self { are_blocks, ..self }
+    }
+
     pub fn note(&mut self, taken: Taken) {
-        self.guesses_s.push_front((taken.held + taken.stored.mul_f64(SLOWING)).as_secs_f64());
+        let is_reverse = |it: &Taken| self.are_blocks && it.began.1.is_reverse();
+        let slowing = if is_reverse(&taken) { SLOWING_IN_REVERSE } else { SLOWING };
+        if self.last.as_ref().is_some_and(|last| is_reverse(last) != is_reverse(&taken)) {
+            (self.guesses_s, self.moments) = Default::default();
+        }
+        self.guesses_s.push_front((taken.held + taken.stored.mul_f64(slowing)).as_secs_f64());
         self.guesses_s.truncate(GUESSES_KEPT);
         let rest = self.last.as_ref().and_then(|last| stretch(last.ended, taken.began));
         self.step_s = rest.map(|(seconds, steps)| seconds / steps.max(1) as f64);
@@ -82,7 +97,12 @@ impl Pacing {
 
     /// `slack` is the cluster's.
     pub fn rest(&self, slack: u32) -> Duration {
-        let least = CHECKPOINT_SETTLING * slack;
+        let mut least = CHECKPOINT_SETTLING * slack;
+        if self.are_blocks {
+            let closest = if self.fault.is_some() { CLOSEST * slack } else { least };
+            let took = self.last.as_ref().map_or(Duration::ZERO, Taken::took);
+            least = closest.saturating_sub(took).max(LEAST_REST * slack);
+        }
         let Some(last) = self.last.as_ref().filter(|_| self.guesses_s.len() > 1) else {
             return least;
         };
@@ -95,7 +115,7 @@ impl Pacing {
             |interval_s: f64| Duration::from_secs_f64(interval_s).saturating_sub(last.took());
         let usual = within((cost_s / OVERHEAD).min(after_fault_s)).max(least);
         let anchor = self.anchors_apart_s(last, cost_s).map(within);
-        anchor.map_or(usual, |rest| rest.max(LEAST_ANCHOR_REST * slack).min(usual))
+        anchor.map_or(usual, |rest| rest.max(LEAST_REST * slack).min(usual))
     }
 
     fn anchors_apart_s(&self, last: &Taken, cost_s: f64) -> Option<f64> {
@@ -175,6 +195,21 @@ mod tests {
                 .correction()
         });
         assert!(steady > 2.9 && wavering < 2.0, "{steady} and {wavering}");
+    }
+
+    #[test]
+    fn blocks_in_reverse_do_not_rest_after_the_wait_for_their_queue() {
+        let rest = |are_blocks| {
+            let (mut pacing, now) = (Pacing::default().on_blocks(are_blocks), Instant::now());
+            for _ in 0..3 {
+                let [began, ended] =
+                    [0, 2].map(|s| (now + Duration::from_secs(s), Boundary::reverse(900 - s)));
+                let (held, stored, anchors) = (Duration::ZERO, STORED, None);
+                pacing.note(Taken { began, ended, held, stored, anchors });
+            }
+            pacing.rest(1)
+        };
+        assert!(rest(true) == LEAST_REST && rest(false) > Duration::from_millis(2900));
     }
 
     #[test]
