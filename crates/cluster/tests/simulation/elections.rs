@@ -80,12 +80,13 @@ fn clients_that_wait_for_an_election_make_no_calls() {
     // The requests that were under way have failed by then, and no election has begun.
     scene.storm.pass(Duration::from_millis(500));
     network.shared().calls.clear();
-    scene.storm.pass(Duration::from_secs(2));
+    // If the leader had a seat, the next is elected as soon as its lease is over.
+    scene.storm.pass(Duration::from_millis(1200));
     let calls = std::mem::take(&mut network.shared().calls);
     let by_gateways = calls.iter().filter(|((from, _), _)| *from < 3);
     let count: u64 = by_gateways.map(|(_, count)| count).sum();
     tell(format_args!("{count} calls by the nodes that the clients wait at"));
-    assert!(count < 400, "{count} calls for 400 clients");
+    assert!(count < 240, "{count} calls for 400 clients");
     assert_ne!(scene.leader(), leader);
 }
 

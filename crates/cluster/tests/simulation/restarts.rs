@@ -13,7 +13,7 @@ use std::time::Duration;
 pub const SCENES: [(&str, fn()); 4] = [
     ("same seats", a_spare_takes_the_lost_seat_and_a_machine_that_joins_is_the_next_spare),
     ("notice", a_notice_undoes_no_step),
-    ("close checkpoints", blocks_in_reverse_are_saved_every_few_seconds),
+    ("close checkpoints", blocks_that_are_often_interrupted_are_saved_every_two_seconds),
     ("seated leader", a_leader_that_holds_a_job_up_is_missed_soon_and_not_for_a_hiccup),
 ];
 
@@ -57,16 +57,22 @@ fn a_spare_takes_the_lost_seat_and_a_machine_that_joins_is_the_next_spare() {
 
 fn a_notice_undoes_no_step() {
     let mut job = with_sound_caches();
-    job.storm.pass(chance::millis(10_000..100_000));
+    job.storm.pass(chance::millis(10_000..50_000));
     let [before, after] = replace(&mut job, chance::below(3), Fault::Leave);
     assert!(steps(after.resumed_from.unwrap()) >= steps(before.progress));
     job.storm.relent();
     job.finish();
 }
 
-fn blocks_in_reverse_are_saved_every_few_seconds() {
-    const WATCHED: Duration = Duration::from_secs(40);
+fn blocks_that_are_often_interrupted_are_saved_every_two_seconds() {
+    const WATCHED: Duration = Duration::from_secs(20);
     let mut job = with_sound_caches().turned();
+    for recoveries in 1..=4 {
+        job.storm.begin(Fault::KillWorker);
+        until(&mut job.storm, &job.user, job.job, move |status| {
+            status.recoveries == recoveries && runs_on(status, 3)
+        });
+    }
     let (end, mut seen) = (now() + WATCHED, Vec::new());
     while now() < end {
         seen.push(until(&mut job.storm, &job.user, job.job, |_| true).checkpoint.map(steps));

@@ -3,7 +3,7 @@
 use super::Lead;
 use super::pacing::{Pacing, Taken};
 use super::preparation::PreparedJob;
-use super::stragglers::Move;
+use super::stragglers::{LASTING, Move};
 use crate::checkpoints::{Capture, Captured, Manifest, Manifests, Pieces, latest};
 use crate::epoch_error::EpochError;
 use crate::worker_group::Task;
@@ -11,7 +11,7 @@ use ebbtide_contract::{Anchors, Area, Boundary};
 use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
 use ebbtide_protocol::orders::Portion;
-use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART, SHEDDING};
+use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART, SHEDDING, STRAGGLER_WINDOW};
 use ebbtide_protocol::{Error, Result, Spent, stored};
 use ebbtide_store::Group;
 use futures::future::{FutureExt, join_all};
@@ -31,6 +31,9 @@ const DISK_SHARE: u64 = 4;
 const SERIALS: u64 = 4;
 
 const LONGEST_REST_WHEN_FULL: Duration = Duration::from_secs(30);
+
+/// A straggler has been slow for at least so long by the time that it is left.
+const SLOWNESS_BORNE: Duration = STRAGGLER_WINDOW.saturating_mul(LASTING);
 
 /// One in so many of a job's steps. The checkpoints that the first pass leaves are about that close.
 const NEAR: u64 = 16;
@@ -111,13 +114,25 @@ impl Lead {
                     () = due => None,
                 },
             };
+            // The few steps since then were slow, and are done again sooner than they could be saved.
+            let at_once = move |reason: &Move| match reason {
+                _ if stored_at.is_none_or(|at| at.elapsed() >= SLOWNESS_BORNE) => None,
+                Move::Shun(failure) => Some(failure.clone()),
+                // Blocks are dealt anew only for a straggler.
+                Move::Asked(cause @ Cause::Redealt, why) if are_blocks => {
+                    Some(EpochError::setback(*cause, why))
+                }
+                _ => None,
+            };
+            if let Some(failure) = ending.as_ref().and_then(at_once) {
+                return failure;
+            }
             // Another would wait for the slow machine to catch up with the others.
             if stored_at.is_some_and(|at| at.elapsed() < RESTART) {
                 match ending {
                     Some(Move::Asked(Cause::Redealt, why)) => {
                         return EpochError::setback(Cause::Redealt, why);
                     }
-                    Some(Move::Shun(failure)) => return failure,
                     // A notice is short, and another checkpoint would wait for the blocks' whole queue.
                     Some(Move::Leave(failure)) if are_blocks && told.is_some() && saved >= told => {
                         return failure;
@@ -131,6 +146,9 @@ impl Lead {
                 biased;
                 taken = &mut taking => taken,
                 reason = &mut last_call, if ending.is_none() => {
+                    if let Some(failure) = at_once(&reason) {
+                        return failure;
+                    }
                     (found, told) = (Some(reason), self.steps_of_the_furthest());
                     (&mut taking).await
                 }

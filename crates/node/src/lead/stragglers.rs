@@ -16,7 +16,7 @@ use tokio::time::Instant;
 const GLANCES: u32 = 25;
 /// How many windows on end must give the same verdict. Each machine or link that the job has shunned
 /// doubles it for the next.
-const LASTING: u32 = 2;
+pub const LASTING: u32 = 2;
 /// Cores or a link that are in use for this part of the time can hold a job up.
 pub const SATURATED: f64 = 0.6;
 /// A job that is nearer to its end than this stays where it is.
