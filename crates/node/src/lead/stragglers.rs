@@ -254,7 +254,9 @@ fn straggler(efforts: &[Effort]) -> Option<(usize, f64)> {
         true => done / other.done.max(f64::MIN_POSITIVE),
         false => repeats as f64 / other.repeats.max(1) as f64,
     };
-    let usual = usual * gain.max(1.0);
+    // Where steps are long, a window may also hold fewer of its steps than of theirs.
+    let has_done_less = done > 0.0 && repeats <= other.repeats;
+    let usual = usual * if has_done_less { gain } else { gain.max(1.0) };
     let saturated = busy_s > SATURATED * threads as f64 * STRAGGLER_WINDOW.as_secs_f64();
     let has_more_to_do = busy_s * other.ran < SLOWNESS * other.busy_s * ran;
     (saturated && !has_more_to_do && usual > 0.0 && worst > SLOWNESS * usual)
