@@ -7,8 +7,9 @@
 //! then passes its bound by is cut off before the model sees it, and the next step takes it back.
 
 use crate::Controls;
-use crate::vector::{Vector, each, is_finite, most, quick_dot};
+use crate::vector::{Vector, each, is_finite, most, quick_dot, update};
 use serde::{Deserialize, Serialize};
+use std::mem::swap;
 use std::sync::Arc;
 
 /// The forces are good enough once they miss the bounds by this part of their step.
@@ -79,23 +80,24 @@ impl Room {
         if !rate.is_normal() {
             rate = 1.0;
         }
+        // These are large, and are kept from turn to turn.
+        let [mut next, mut added, mut assumed, mut spare] = [(); 4].map(|()| vec![0.0; count]);
         for _ in 0..(WORK / count).clamp(FEWEST_TURNS, MOST_TURNS) {
-            let misses = each(count, |i| self.miss(i, now.0[i], now.1[i]));
-            let mut inputs = std::iter::zip(controls.greatest(&misses), controls.greatest(&now.1));
+            update(&mut spare, |i, _| self.miss(i, now.0[i], now.1[i]));
+            let mut inputs = std::iter::zip(controls.greatest(&spare), controls.greatest(&now.1));
             if inputs.all(|(miss, change)| miss <= ROUGH * change) {
                 break;
             }
-            let ahead = |now: &[f64], before: &[f64]| {
-                each(count, |i| now[i] + run / (run + 3.0) * (now[i] - before[i]))
-            };
-            let (forces, change) = (ahead(&now.0, &before.0), ahead(&now.1, &before.1));
-            let next = each(count, |i| {
+            let momentum = run / (run + 3.0);
+            let ahead = |now: f64, before: f64| now + momentum * (now - before);
+            let force = |i: usize| ahead(now.0[i], before.0[i]);
+            update(&mut next, |i, _| {
                 let rate = rate / units[i] / units[i];
-                rate * self.miss(i, 0.0, change[i] + forces[i] / rate)
+                rate * self.miss(i, 0.0, ahead(now.1[i], before.1[i]) + force(i) / rate)
             });
-            let added = each(count, |i| next[i] - forces[i]);
+            update(&mut added, |i, _| next[i] - force(i));
             let yielded = controls.change(&inverse(&controls.pull_back(&added)));
-            let assumed = each(count, |i| added[i] / rate * units[i] * units[i]);
+            update(&mut assumed, |i, _| added[i] / rate * units[i] * units[i]);
             let overshoot = quick_dot(&added, &yielded) / quick_dot(&added, &assumed);
             if !is_finite(&yielded) {
                 break;
@@ -103,9 +105,12 @@ impl Room {
                 rate /= 1.5 * overshoot;
                 continue;
             }
-            let has_turned = quick_dot(&assumed, &each(count, |i| next[i] - now.0[i])) < 0.0;
+            update(&mut spare, |i, _| next[i] - now.0[i]);
+            let has_turned = quick_dot(&assumed, &spare) < 0.0;
             (run, rate) = (if has_turned { 0.0 } else { run + 1.0 }, 1.05 * rate);
-            before = std::mem::replace(&mut now, (next, each(count, |i| change[i] - yielded[i])));
+            update(&mut before.1, |i, before| ahead(now.1[i], before) - yielded[i]);
+            swap(&mut before.0, &mut next);
+            swap(&mut before, &mut now);
         }
         now.0
     }

@@ -4,7 +4,8 @@ use crate::Smoother;
 use crate::contact::Room;
 use crate::survey::{ABSURD, FEW};
 use crate::variance::{Heed, Probing};
-use crate::vector::{Vector, blend, dot, each, most, norm};
+use crate::vector::{GRAIN, Vector, blend, dot, each, most, norm, update};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// As a part of the scale: a value that is no further from a bound is on it, but for rounding.
@@ -139,13 +140,19 @@ pub struct Departure {
     pub on_bounds: usize,
 }
 
+/// Those that have been worked out, by their field's shape, free cells, wet cells and lengths.
+type Gains = Vec<((Vec<usize>, Vec<bool>, Vec<bool>, Vector), Vector)>;
+
 impl Control {
     pub fn new(settings: Settings) -> Result<Self, Invalid> {
-        Self::heeding(settings, &mut || Ok(()))
+        Self::beside(settings, &mut Gains::new(), &mut || Ok(()))
     }
 
-    /// The same, for a caller that may not want to wait for the gain of a large smoothed field.
-    pub fn heeding<E: From<Invalid>>(settings: Settings, heed: Heed<E>) -> Result<Self, E> {
+    fn beside<E: From<Invalid>>(
+        settings: Settings,
+        gains: &mut Gains,
+        heed: Heed<E>,
+    ) -> Result<Self, E> {
         let count = settings.start.len();
         if count == 0 {
             return Err(Invalid::NoCells(settings.name).into());
@@ -156,9 +163,14 @@ impl Control {
         let smoother = Smoother::new(shape, free, wet, &lengths);
         let mut gain = vec![1.0; count];
         if !smoother.is_identity() {
-            let probing = Probing::spaced(shape, free, &lengths);
-            let variance = probing.variance(|probe, _| smoother.apply(probe), heed)?;
-            gain = each(count, |i| 1.0 / variance[i].sqrt());
+            let map = (shape.clone(), free.clone(), wet.clone(), lengths.clone());
+            if let Some((_, known)) = gains.iter().find(|(other, _)| *other == map) {
+                gain.clone_from(known);
+            } else {
+                let variance = Probing::spaced(shape, free, &lengths).smoothed(&smoother, heed)?;
+                gain = each(count, |i| 1.0 / variance[i].sqrt());
+                gains.push((map, gain.clone()));
+            }
         }
         // A short list holds coefficients, maybe of unlike sizes. A field's cells are all of one kind.
         let is_list = count <= FEW && shape.iter().filter(|&&len| len > 1).count() <= 1;
@@ -221,20 +233,31 @@ impl Control {
 
     /// What `z` adds to the values, in units of the scale, if they had no bounds.
     pub fn change(&self, z: &[f64]) -> Vector {
-        let smooth = self.smoother.apply(each(z.len(), |i| z[i] * self.weight(i)));
-        each(z.len(), |i| self.gain[i] * smooth[i] / self.weight(i))
+        let mut change = vec![0.0; z.len()];
+        self.change_into(z, &mut change);
+        change
+    }
+
+    fn change_into(&self, z: &[f64], change: &mut [f64]) {
+        update(change, |i, _| z[i] * self.weight(i));
+        self.smoother.apply_to(change);
+        update(change, |i, x| self.gain[i] * x / self.weight(i));
     }
 
     /// The gradient for `z`, from one for the values, if they had no bounds.
     pub fn pull_back(&self, slopes: &[f64]) -> Vector {
-        self.transposed(&each(slopes.len(), |i| self.scale[i] * slopes[i]))
+        let mut pull = vec![0.0; slopes.len()];
+        self.transposed_into(&each(slopes.len(), |i| self.scale[i] * slopes[i]), &mut pull);
+        pull
     }
 
     /// Of [`Self::change`].
-    fn transposed(&self, slopes: &[f64]) -> Vector {
-        let scaled = each(slopes.len(), |i| self.gain[i] * slopes[i] / self.weight(i));
-        let smooth = self.smoother.transposed(scaled);
-        each(slopes.len(), |i| smooth[i] * self.weight(i))
+    fn transposed_into(&self, slopes: &[f64], pull: &mut [f64]) {
+        update(pull, |i, _| self.gain[i] * slopes[i] / self.weight(i));
+        self.smoother.apply_transposed_to(pull);
+        if let Some(weights) = &self.in_sigmas {
+            update(pull, |i, x| x * weights[i]);
+        }
     }
 
     /// Whether its smoothing only slows the search for fine detail, and is no part of the cost.
@@ -279,6 +302,13 @@ pub struct Controls {
 }
 
 impl Controls {
+    /// A caller may not want to wait for the gain of a large smoothed field.
+    pub fn of<E: From<Invalid>>(each: Vec<Settings>, heed: Heed<E>) -> Result<Self, E> {
+        let mut gains = Gains::new();
+        let each = each.into_iter().map(|settings| Control::beside(settings, &mut gains, heed));
+        Ok(Self::new(each.collect::<Result<_, _>>()?))
+    }
+
     pub fn new(each: Vec<Control>) -> Self {
         let cells = || each.iter().flat_map(|c| (0..c.start.len()).map(move |i| (c, i)));
         let bound = |c: &Control, i: usize, value: f64, none: f64| match c.smoother.is_identity() {
@@ -298,15 +328,13 @@ impl Controls {
     /// The prior's term, and the gradient for `z` of that and the misfit together. `slopes` is the
     /// misfit's gradient for the values, in units of their scales.
     pub fn cost(&self, z: &[f64], slopes: &[f64]) -> (f64, Vector) {
-        let (mut prior, mut gradient) = (0.0, Vec::with_capacity(z.len()));
-        for ((c, z), (_, slopes)) in self.split(z).zip(self.split(slopes)) {
-            let mut own = c.transposed(slopes);
+        let (mut prior, mut gradient) = (0.0, self.pull_back(slopes));
+        for ((c, z), own) in self.split(z).zip(self.split_mut(&mut gradient)) {
             if let Some(sigma) = &c.sigma {
                 let noise = each(z.len(), |i| c.first[i] + c.scale[i] / sigma[i] * z[i]);
                 prior += 0.5 * dot(&noise, &noise);
-                (0..z.len()).for_each(|i| own[i] += c.scale[i] / sigma[i] * noise[i]);
+                update(own, |i, x| x + c.scale[i] / sigma[i] * noise[i]);
             }
-            gradient.append(&mut own);
         }
         (prior, gradient)
     }
@@ -331,8 +359,23 @@ impl Controls {
         })
     }
 
-    fn map(&self, vector: &[f64], cell: impl Fn(&Control, usize, f64) -> f64) -> Vector {
-        self.by_input(vector, |c, own| each(own.len(), |i| cell(c, i, own[i])))
+    fn split_mut<'a>(&self, mut vector: &'a mut [f64]) -> Vec<&'a mut [f64]> {
+        let part =
+            |c: &Control| vector.split_off_mut(..c.start.len()).expect("it has all the cells");
+        self.each.iter().map(part).collect()
+    }
+
+    /// A vector of which each input fills its own part, from its part of another.
+    fn filled(&self, from: &[f64], fill: impl Fn(&Control, &[f64], &mut [f64]) + Sync) -> Vector {
+        let mut vector = vec![0.0; from.len()];
+        let parts = Vec::from_iter(self.split(from).zip(self.split_mut(&mut vector)));
+        let least = (GRAIN * parts.len()).div_ceil(from.len().max(1));
+        parts.into_par_iter().with_min_len(least).for_each(|((c, from), own)| fill(c, from, own));
+        vector
+    }
+
+    fn map(&self, vector: &[f64], cell: impl Fn(&Control, usize, f64) -> f64 + Sync) -> Vector {
+        self.filled(vector, |c, from, own| update(own, |i, _| cell(c, i, from[i])))
     }
 
     pub(crate) fn by_input(
@@ -344,12 +387,12 @@ impl Controls {
     }
 
     pub(crate) fn change(&self, z: &[f64]) -> Vector {
-        self.by_input(z, Control::change)
+        self.filled(z, Control::change_into)
     }
 
     /// The transpose of [`Self::change`].
     pub(crate) fn pull_back(&self, slopes: &[f64]) -> Vector {
-        self.by_input(slopes, Control::transposed)
+        self.filled(slopes, Control::transposed_into)
     }
 
     pub(crate) fn start(&self) -> Vector {

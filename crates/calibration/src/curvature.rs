@@ -1,7 +1,7 @@
 //! What the latest steps tell of the cost's curvature: limited-memory BFGS, in the compact form of
 //! Byrd, Nocedal and Schnabel, which can be inverted for any set of free variables.
 
-use crate::vector::{Elimination, Vector, blend, dot, each, exact_sum, only, quick_dot, times};
+use crate::vector::{Elimination, Vector, blend, dot, each, exact_sum, quick_dot, times, update};
 use ebbtide_ir::ExactSum;
 use serde::{Deserialize, Serialize};
 
@@ -75,11 +75,12 @@ impl Curvature {
         let elimination = Elimination::new(last + 2, entry, 0.0);
         let Self { rows, free, .. } = &*self;
         Some(move |gradient: &[f64]| {
-            let pull = only(&times(root, gradient), |i| free[i]);
+            let pull = each(free.len(), |i| if free[i] { root * gradient[i] } else { 0.0 });
             let solution =
                 elimination.solve(each(last + 2, |i| unit(i) * quick_dot(&rows[i], &pull)));
-            let step = blend(pull, &each(last + 2, |i| unit(i) * solution[i]), rows);
-            only(&times(root, &step), |i| free[i])
+            let mut step = blend(pull, &each(last + 2, |i| unit(i) * solution[i]), rows);
+            update(&mut step, |i, x| if free[i] { root * x } else { 0.0 });
+            step
         })
     }
 

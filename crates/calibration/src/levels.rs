@@ -187,7 +187,8 @@ impl Level<'_> {
     }
 
     fn allowed(&self, way: &[f64]) -> Vector {
-        only(way, |i| self.may_go[usize::from(way[i] > 0.0)][i])
+        let may_go = &self.may_go;
+        only(way, |i| may_go[usize::from(way[i] > 0.0)][i])
     }
 
     /// For a product that should be negative. Turning one factor does that, however many it has.

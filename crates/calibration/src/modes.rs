@@ -94,7 +94,7 @@ fn rest_of(mut vector: Vector, basis: &[Vector], least: f64) -> Option<Vector> {
 /// By Jacobi's rotations.
 pub fn all<E>(
     size: usize,
-    entry: impl Fn(usize, usize) -> f64,
+    entry: impl Fn(usize, usize) -> f64 + Sync,
     heed: Heed<E>,
 ) -> Result<Vec<Mode>, E> {
     let mut matrix = each(size, |i| each(size, |j| entry(i, j).midpoint(entry(j, i))));

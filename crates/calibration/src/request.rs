@@ -1,6 +1,6 @@
 //! A whole calibration as its user states it, for a search that runs elsewhere.
 
-use crate::{Control, Controls, Invalid, Limits, Search, Settings};
+use crate::{Controls, Invalid, Limits, Search, Settings};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -16,9 +16,9 @@ pub struct Request {
 impl Request {
     pub fn search(self, is_compared: bool) -> Result<Search, Invalid> {
         let Self { controls, iterations, tolerance, is_gauss_newton, .. } = self;
-        let each = controls.into_iter().map(Control::new).collect::<Result<_, _>>()?;
+        let controls = Controls::of::<Invalid>(controls, &mut || Ok(()))?;
         let limits = Limits { iterations, tolerance, is_compared };
-        let search = Search::new(Controls::new(each).into(), limits);
+        let search = Search::new(controls.into(), limits);
         Ok(if is_gauss_newton { search.by_gauss_newton() } else { search })
     }
 }

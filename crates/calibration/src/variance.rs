@@ -1,7 +1,8 @@
 //! The variance that a linear map makes of white noise, by probing. Each variable is in one probe,
 //! with a random sign, so the only error is the cross terms of variables that share a probe.
 
-use crate::vector::{Vector, each, uneven};
+use crate::Smoother;
+use crate::vector::{GRAIN, Vector, each, uneven};
 use rayon::prelude::*;
 
 /// With a probe for each variable the variance is exact. With more variables than this, a standard
@@ -47,6 +48,22 @@ impl Probing {
         Self(members)
     }
 
+    /// What [`Self::variance`] gives for a smoother, which takes several probes in each sweep.
+    pub fn smoothed<E>(&self, smoother: &Smoother, heed: Heed<E>) -> Result<Vector, E> {
+        let size = self.0.iter().map(Vec::len).sum();
+        let (mut variance, mut images) = (vec![0.0; size], vec![[0.0; AT_ONCE]; size]);
+        for some in self.0.chunks(AT_ONCE) {
+            heed()?;
+            for (lane, variables) in some.iter().enumerate() {
+                variables.iter().for_each(|&i| images[i][lane] = sign(i));
+            }
+            smoother.apply_to_each(&mut images);
+            let cells = variance.par_iter_mut().zip(&mut images).with_min_len(GRAIN / AT_ONCE);
+            cells.for_each(|(sum, cell)| std::mem::take(cell).iter().for_each(|x| *sum += x * x));
+        }
+        Ok(variance)
+    }
+
     /// `map` gets a probe, and the variables in which that is not zero.
     pub fn variance<E>(
         &self,
@@ -56,7 +73,7 @@ impl Probing {
         let size = self.0.iter().map(Vec::len).sum();
         let image = |variables: &Vec<usize>| {
             let mut probe = vec![0.0; size];
-            variables.iter().for_each(|&i| probe[i] = (uneven(i) - 0.75).signum());
+            variables.iter().for_each(|&i| probe[i] = sign(i));
             map(probe, variables)
         };
         let mut variance = vec![0.0; size];
@@ -68,4 +85,8 @@ impl Probing {
         }
         Ok(variance)
     }
+}
+
+fn sign(variable: usize) -> f64 {
+    (uneven(variable) - 0.75).signum()
 }

@@ -2,11 +2,31 @@
 
 use ebbtide_ir::ExactSum;
 use rayon::prelude::*;
+use std::ops::Range;
 
 pub type Vector = Vec<f64>;
 
-pub fn each<T>(count: usize, element: impl FnMut(usize) -> T) -> Vec<T> {
-    (0..count).map(element).collect()
+/// Fewer numbers than this are not worth a thread.
+pub(crate) const GRAIN: usize = 1 << 14;
+
+pub fn each<T: Send>(count: usize, element: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    if count < 2 * GRAIN {
+        return (0..count).map(element).collect();
+    }
+    (0..count).into_par_iter().with_min_len(GRAIN).map(&element).collect()
+}
+
+/// Gives each element a new value, from its place and its old one.
+pub(crate) fn update(vector: &mut [f64], element: impl Fn(usize, f64) -> f64 + Sync) {
+    vector.par_chunks_mut(GRAIN).enumerate().for_each(|(piece, part)| {
+        (piece * GRAIN..).zip(part).for_each(|(i, x)| *x = element(i, *x));
+    });
+}
+
+/// What each piece of some elements gives. The pieces are the same on any number of threads.
+fn of_pieces<T: Send>(count: usize, of_piece: impl Fn(Range<usize>) -> T + Sync) -> Vec<T> {
+    let of_piece = |piece: usize| of_piece(piece * GRAIN..count.min((piece + 1) * GRAIN));
+    (0..count.div_ceil(GRAIN)).into_par_iter().map(of_piece).collect()
 }
 
 pub(crate) fn exact_sum(count: usize, term: impl Fn(usize) -> f64 + Sync) -> ExactSum {
@@ -20,7 +40,7 @@ pub(crate) fn exact_sum(count: usize, term: impl Fn(usize) -> f64 + Sync) -> Exa
     if count <= PIECE {
         return of_piece(0);
     }
-    let pieces = (0..count.div_ceil(PIECE)).into_par_iter().with_min_len(8).map(of_piece);
+    let pieces = (0..count.div_ceil(PIECE)).into_par_iter().map(of_piece);
     pieces.reduce(ExactSum::default, |mut sum, more| {
         sum.merge(&more);
         sum
@@ -37,6 +57,10 @@ pub fn dot(a: &[f64], b: &[f64]) -> f64 {
 
 /// In a fixed order, for inner loops that need no exact sum.
 pub(crate) fn quick_dot(a: &[f64], b: &[f64]) -> f64 {
+    of_pieces(a.len(), |piece| dot_of_piece(&a[piece.clone()], &b[piece])).into_iter().sum()
+}
+
+fn dot_of_piece(a: &[f64], b: &[f64]) -> f64 {
     let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<8>(), b.as_chunks::<8>());
     let add = |sums: [f64; 8], (a, b): (&[f64; 8], &[f64; 8])| {
         std::array::from_fn(|k| sums[k] + a[k] * b[k])
@@ -53,11 +77,16 @@ pub fn norm(vector: &[f64]) -> f64 {
 
 /// The greatest magnitude.
 pub fn most(vector: &[f64]) -> f64 {
-    vector.iter().fold(0.0, |most, x| x.abs().max(most))
+    most_of(vector.len(), |i| vector[i])
+}
+
+pub(crate) fn most_of(count: usize, element: impl Fn(usize) -> f64 + Sync) -> f64 {
+    let greater = |most: f64, x: f64| if x.abs() > most { x.abs() } else { most };
+    of_pieces(count, |piece| piece.map(&element).fold(0.0, greater)).into_iter().fold(0.0, greater)
 }
 
 pub fn times(factor: f64, vector: &[f64]) -> Vector {
-    vector.iter().map(|x| factor * x).collect()
+    each(vector.len(), |i| factor * vector[i])
 }
 
 /// With a greatest magnitude of one.
@@ -67,7 +96,7 @@ pub(crate) fn normalised(vector: &[f64]) -> Vector {
 }
 
 /// With zeros in the other cells.
-pub(crate) fn only(vector: &[f64], is_kept: impl Fn(usize) -> bool) -> Vector {
+pub(crate) fn only(vector: &[f64], is_kept: impl Fn(usize) -> bool + Sync) -> Vector {
     each(vector.len(), |i| if is_kept(i) { vector[i] } else { 0.0 })
 }
 
@@ -76,14 +105,16 @@ pub(crate) fn is_zero(vector: &[f64]) -> bool {
 }
 
 pub(crate) fn is_finite(vector: &[f64]) -> bool {
-    vector.iter().all(|x| x.is_finite())
+    vector.par_chunks(GRAIN).all(|piece| piece.iter().all(|x| x.is_finite()))
 }
 
 /// Adds each row times its weight.
 pub(crate) fn blend(mut onto: Vector, weights: &[f64], rows: &[Vector]) -> Vector {
-    for (weight, row) in weights.iter().zip(rows) {
-        onto.iter_mut().zip(row).for_each(|(sum, x)| *sum += weight * x);
-    }
+    onto.par_chunks_mut(GRAIN).enumerate().for_each(|(piece, onto)| {
+        for (weight, row) in weights.iter().zip(rows) {
+            onto.iter_mut().zip(&row[piece * GRAIN..]).for_each(|(sum, x)| *sum += weight * x);
+        }
+    });
     onto
 }
 
@@ -103,7 +134,7 @@ pub(crate) struct Elimination {
 
 impl Elimination {
     /// Unknowns are zero if their pivots are no more than `negligible`, as a part of the greatest entry.
-    pub fn new(size: usize, entry: impl Fn(usize, usize) -> f64, negligible: f64) -> Self {
+    pub fn new(size: usize, entry: impl Fn(usize, usize) -> f64 + Sync, negligible: f64) -> Self {
         let mut table = each(size, |i| each(size, |j| entry(i, j)));
         let least = negligible * most(&each(size, |i| most(&table[i])));
         let (mut rows, mut columns) = (each(size, |i| i), each(size, |j| j));

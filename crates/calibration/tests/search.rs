@@ -5,7 +5,7 @@ use ebbtide_calibration::{Control, Controls, End, Failure, Limits, Search, Setti
 
 type Model = fn(&[f64]) -> (f64, Vector);
 
-fn plain(shape: &[usize], start: impl FnMut(usize) -> f64) -> Settings {
+fn plain(shape: &[usize], start: impl Fn(usize) -> f64 + Sync) -> Settings {
     let (name, all) = ("x".into(), vec![true; shape.iter().product()]);
     let (start, smoothing) = (each(all.len(), start), vec![0.0]);
     Settings {

@@ -1,7 +1,7 @@
 //! The search for the best inputs, which `ebbtide.calibration` answers with gradients.
 
 use crate::errors::{InputError, RunError};
-use ebbtide_calibration::{self as calibration, Comparison, Control, Failure, Limits};
+use ebbtide_calibration::{self as calibration, Comparison, Failure, Limits};
 use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -45,11 +45,6 @@ impl From<calibration::Invalid> for Raised {
     }
 }
 
-fn control(given: &Bound<PyDict>) -> PyResult<Control> {
-    let (settings, mut heed) = (settings(given)?, || heed_signals().map_err(Raised));
-    given.py().detach(|| Control::heeding(settings, &mut heed)).map_err(|Raised(error)| error)
-}
-
 pub fn heed_signals() -> PyResult<()> {
     Python::attach(|py| py.check_signals())
 }
@@ -57,9 +52,10 @@ pub fn heed_signals() -> PyResult<()> {
 #[pymethods]
 impl Controls {
     #[new]
-    fn new(each: Vec<Bound<PyDict>>) -> PyResult<Self> {
-        let each = each.iter().map(control).collect::<PyResult<_>>()?;
-        Ok(Self(calibration::Controls::new(each).into()))
+    fn new(py: Python, each: Vec<Bound<PyDict>>) -> PyResult<Self> {
+        let each = each.iter().map(settings).collect::<PyResult<_>>()?;
+        let made = || calibration::Controls::of(each, &mut || heed_signals().map_err(Raised));
+        Ok(Self(py.detach(made).map_err(|Raised(error)| error)?.into()))
     }
 
     fn values<'py>(&self, z: PyReadonlyArray1<'py, f64>) -> PyResult<Vector<'py>> {
