@@ -14,7 +14,18 @@ import numpy as np
 import psutil
 import pytest
 import xarray as xr
-from harness import alive, descendants, eventually, finish, nodes, parsed, start
+from harness import (
+    MODELS,
+    alive,
+    ask,
+    descendants,
+    ebbtide,
+    eventually,
+    finish,
+    nodes,
+    parsed,
+    start,
+)
 
 import ebbtide as eb
 
@@ -50,6 +61,21 @@ def test_the_command_gives_what_python_gives(desk):
         assert (saved[name].values == best.fields[name].values).all()
         assert (saved[name].values[land] == inputs[name][land]).all()
         assert (saved[name].values[~land] != inputs[name][~land]).mean() > 0.9
+
+
+def test_the_command_takes_several_members(desk):
+    files = [desk.save({"x": np.full(3, x)}, f"member{x}.npz") for x in (1.0, 2.0)]
+    given = f"{MODELS}:squares", *files, "--interpret"
+    options = {"ranks": 1, "wrt": "x", "own": "x", "dir": desk.store, "out": desk.out}
+    assert ask("gradient", *given, **options)["misfit"] == 15
+    with np.load(desk.out) as saved:
+        assert [saved[x].tolist() for x in ("misfits", "gradient_x_1")] == [[3, 12], [4, 4, 4]]
+    desk.out.unlink()
+    assert ask("calibrate", *given, prior_sigma=1, **options)["converged"]
+    with np.load(desk.out) as saved:
+        np.testing.assert_allclose([saved["x_0"], saved["x_1"]], [[1 / 3] * 3, [2 / 3] * 3], 1e-4)
+    refused = ebbtide("gradient", *given, **options | {"out": files[1]})
+    assert "would overwrite" in refused.stderr
 
 
 def test_a_logbook_may_have_a_name_that_is_not_text(desk):

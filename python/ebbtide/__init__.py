@@ -8,6 +8,7 @@ from ebbtide import _native
 from ebbtide import jax as jax
 from ebbtide import torch as torch
 from ebbtide.calibration.detached import submit_calibration
+from ebbtide.calibration.ensembles import Ensemble
 from ebbtide.calibration.objective import Objective, value_and_gradient
 from ebbtide.calibration.posterior import Posterior
 from ebbtide.calibration.result import Calibration
@@ -75,6 +76,7 @@ __all__ = [
     "Calibration",
     "Cluster",
     "Comm",
+    "Ensemble",
     "Error",
     "Fortran",
     "Gauges",

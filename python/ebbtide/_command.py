@@ -13,7 +13,7 @@ from typing import Any, BinaryIO, cast
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.calibration.command import calibrate, save_and_report
+from ebbtide.calibration.command import calibrate, members, save_and_report
 from ebbtide.calibration.saved import SavedCalibration, is_calibration
 from ebbtide.errors import Error, InputError, Refused
 from ebbtide.files import Dataset, write_whole
@@ -152,6 +152,7 @@ def main() -> int:
     tasks = {"trace": trace, "save": save, "demo-inputs": demo_inputs, "demo-maps": demo_maps}
     tasks |= {"gauges": gauges, "arrange": arrange}
     tasks["calibrate"] = lambda keywords: calibrate(keywords, as_inputs)
+    tasks["members"] = lambda keywords: members(keywords, as_inputs)
     tasks["check-place"] = lambda out: check_place_of_result(Path(out))
     task, *arguments = sys.argv[1:]
     OUTPUTS.extend(map(os.path.abspath, json.loads(os.environ.pop("EBBTIDE_OUTPUTS", "[]"))))

@@ -1,11 +1,11 @@
 """Running a model: its gradient, a plain forward run, or only the plan."""
 
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, Literal, TypedDict, Unpack
+from typing import Any, Literal, TypedDict, Unpack, cast
 
 from ebbtide import _native
 from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
@@ -77,15 +77,16 @@ class Cluster:
 
 def gradient(
     model: Model,
-    inputs: Source,
+    inputs: Source | Sequence[Source],
     *,
     ranks: int | None = None,
     plain_ranks: bool = False,
+    own: str | Iterable[str] | None = None,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
     progress: Progress = True,
     **options: Unpack[Options],
-) -> Result:
+) -> Any:
     """The misfit, and its gradient for the inputs that `wrt` names.
 
     `model` is a function, a `TracedModel`, `"coastal"`, `"file.py:function"`,
@@ -93,8 +94,22 @@ def gradient(
     `inputs` is a dict, an xarray dataset, or an `.npz`, NetCDF or Zarr file. `progress` is shown
     on standard error, or given to a function about ten times a second.
     `plain_ranks` is as for `trace`.
+
+    It gives a `Result`, or for a list of inputs an `Ensemble`, with the sum over those members.
+    They run side by side, and share the inputs of `wrt` that `own` does not name.
     """
-    return _run("gradient", model, inputs, ranks, plain_ranks, cluster, dir, progress, options)
+    if isinstance(inputs, list | tuple):
+        from ebbtide.calibration.ensembles import run_members
+        from ebbtide.calibration.events import Events
+
+        place = anchored(cluster, dir)
+        events = Events(model, inputs, ranks, plain_ranks, own, options)
+        return run_members(events, place[0], place[1], progress)
+    if own:
+        raise InputError("`own` needs a list of members' inputs")
+    return _run(
+        "gradient", model, cast(Source, inputs), ranks, plain_ranks, cluster, dir, progress, options
+    )
 
 
 def forward(

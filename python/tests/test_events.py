@@ -1,5 +1,7 @@
 """Several events that share their parameters, and new data in a call of an objective."""
 
+import math
+
 import numpy as np
 import pytest
 import xarray
@@ -44,6 +46,61 @@ def test_events_have_the_fit_and_the_error_bars_of_all_their_readings(run, tmp_p
     assert (again.checksum, again.stats.computed) == (best.checksum, 0)
 
 
+def biased(comm, inputs):
+    own = slice(comm.rank, None, comm.size)
+    modelled = inputs["matrix"][own] @ inputs["x"][...] + inputs["bias"][own]
+    eb.add_residuals(modelled - inputs["seen"][own])
+
+
+def with_bias(number):
+    rows = np.arange(len(STORMS[number]["seen"])) + number
+    return STORMS[number] | {"bias": xarray.DataArray(0.1 * rows, {"row": rows})}
+
+
+MEMBERS = [with_bias(number) for number in (0, 1, 2)]
+
+
+@pytest.mark.parametrize("method", ["l-bfgs-b", "gauss-newton"])
+def test_members_may_have_controls_of_their_own(run, tmp_path, method):
+    run |= {"wrt": ["bias", "x"], "own": "bias", "logbook": tmp_path, "method": method}
+    sigmas = {"x": 2, "bias": 0.5, "bias_1": 0.1}
+    best = eb.calibrate(biased, MEMBERS, prior_sigma=sigmas, tolerance=1e-9, **run)
+    matrix, sigmas = np.c_[np.eye(9), MATRIX], np.repeat([0.5, 0.1, 0.5, 2], [2, 4, 3, 5])
+    start = np.concatenate([*(x["bias"] for x in MEMBERS), np.zeros(5)])
+    covariance = np.linalg.inv(matrix.T @ matrix + np.diag(sigmas**-2))
+    assert [*best.fields] == ["bias_0", "bias_1", "bias_2", "x"]
+    wanted = start + covariance @ matrix.T @ (SEEN - matrix @ start)
+    assert_allclose(np.concatenate([*best.fields.values()]), wanted, atol=1e-6)
+    bars = best.posterior()
+    assert_allclose(np.concatenate([*bars.std.values()]) ** 2, np.diag(covariance))
+    bars.save(tmp_path / "best.nc")
+    saved = xarray.load_dataset(tmp_path / "best.nc")
+    assert saved.bias_2.values.tolist() == best.fields["bias_2"].values.tolist()
+    assert saved.bias_2_row.values.tolist() == [2, 3, 4]
+
+
+def test_a_gradient_of_members_is_their_exact_sum(run, tmp_path):
+    def weighed(comm, inputs):
+        eb.add_misfit(inputs["x"][...] * inputs["weight"][...] + inputs["y"][...] ** 2)
+
+    weights = [1e16, 1.0, -1e16, 0.1]
+    members = [{"x": 1.0, "y": float(n), "weight": x} for n, x in enumerate(weights)]
+    run |= {"wrt": ["x", "y"], "ranks": 1}
+    found = eb.gradient(weighed, members, own="y", **run)
+    assert found.misfit == math.fsum(member.misfit for member in found.members)
+    wanted = {"x": 1.1, "y_0": 0, "y_1": 2, "y_2": 4, "y_3": 6}
+    assert {name: float(x) for name, x in found.gradient.items()} == wanted
+    found.save(tmp_path / "sum.nc")
+    assert xarray.load_dataset(tmp_path / "sum.nc").gradient_x == 1.1
+    for call, own, cause in [
+        (eb.gradient, None, "or be in `own`"),
+        (eb.gradient, "weight", "`own` names `weight`"),
+        (eb.submit_calibration, "y", "can have no `own`"),
+    ]:
+        with pytest.raises(eb.InputError, match=cause):
+            call(weighed, members, own=own, **run)
+
+
 def test_a_failure_of_any_event_is_that_of_the_point(run):
     with eb.value_and_gradient(linear, [STORMS[0], STORMS[1] | {"most": 1}], **run) as objective:
         with pytest.raises(eb.RunError, match="too large"):
@@ -71,7 +128,7 @@ def test_events_must_share_their_start_and_their_map(run):
         with pytest.raises(eb.InputError, match=message):
             eb.value_and_gradient(linear, events, **run)
     with pytest.raises(eb.InputError, match="a list of events"):
-        eb.gradient(linear, STORMS, **run)
+        eb.forward(linear, STORMS, **run)
 
 
 def test_events_must_have_their_cells_in_one_order(run):

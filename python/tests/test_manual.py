@@ -29,6 +29,7 @@ DOCS = Path(__file__).parents[2] / "docs"
         "first-steps.md",
         "products.md",
         "observations.md",
+        "ensembles.md",
         "jax.md",
         "fortran.md",
     ],

@@ -123,3 +123,33 @@ def test_a_set_may_be_empty(count, rows):
 def test_an_empty_set_keeps_its_depths():
     rows = table([1]).to_xarray().assign(z=("index", [5.0], {"axis": "Z"})).isel(index=slice(0))
     assert "points_depth" in window(0, points=rows)
+
+
+def roomy(hours, first=0, **room):
+    start, room = DAY + pandas.Timedelta(hours=first), {"most": 40, "most_in_a_step": 9} | room
+    rows = table(hours).assign(lat=np.linspace(0.2, 2.7, len(hours)), eta=np.sin(hours))
+    return eb.with_observations(SEA, "points", rows, start=start, **room)
+
+
+@pytest.mark.parametrize(("ranks", "plain_ranks"), [(4, False), (2, True)])
+def test_one_trace_serves_every_window_that_has_room(gradient, ranks, plain_ranks):
+    how = {"ranks": ranks, "plain_ranks": plain_ranks}
+    traced = eb.trace(counting(6), roomy([1]), **how)
+    assert traced.rank_check == "proved to be that of one rank"
+    assert plain_ranks or traced.blocks == "yes"
+    for hours in [], [5, 13], np.arange(14), 6.01 + np.arange(40) / 8.5, [7, 7, 11.5]:
+        found = gradient(traced, roomy(hours, 6), wrt="eta", interpret=True)
+        shaped = roomy(hours, 6, most=None, most_in_a_step=None)
+        wanted = gradient(counting(6), shaped, wrt="eta", interpret=True, **how)
+        assert found.misfit == pytest.approx(wanted.misfit, rel=1e-14)
+        np.testing.assert_allclose(found.gradient["eta"], wanted.gradient["eta"], atol=1e-13)
+
+
+def test_a_window_that_has_no_room_or_a_wrong_start_is_refused(count):
+    with pytest.raises(eb.InputError, match="41 points, but `most` is 40"):
+        roomy(np.arange(41))
+    for hours, cause in ([7] * 10, "over 9 points"), ([2, 6], "`start`"), ([13, 14], "`start`"):
+        with pytest.raises(eb.RunError, match=cause):
+            count(roomy(hours, 6), 6)
+    start = DAY + pandas.Timedelta(hours=6)
+    assert count(eb.with_observations(roomy([2], 6), "swath", table([7]), start=start), 6) == 1

@@ -14,9 +14,10 @@ use std::sync::Arc;
 
 /// The forces are good enough once they miss the bounds by this part of their step.
 pub const ROUGH: f64 = 1e-2;
-/// Until then they get about so many turns times cells, within these limits on the turns.
+/// Until then they get about so many turns times cells, within these limits on the turns. Forces
+/// carry over from step to step, so few turns do. See journal/quick-rounds.md.
 const WORK: usize = 1 << 23;
-const FEWEST_TURNS: usize = 60;
+const FEWEST_TURNS: usize = 10;
 const MOST_TURNS: usize = 2000;
 
 /// What a point must keep for its Lagrangian, for each value in units of its scale.

@@ -55,6 +55,19 @@ pub fn dot(a: &[f64], b: &[f64]) -> f64 {
     sum(a.len(), |i| a[i] * b[i])
 }
 
+/// Each element's sum over some vectors, rounded once. So their order does not matter.
+pub fn add_up(terms: &[impl AsRef<[f64]> + Sync]) -> Vector {
+    each(terms.first().map_or(0, |first| first.as_ref().len()), |i| match terms {
+        [one] => one.as_ref()[i],
+        [one, other] => one.as_ref()[i] + other.as_ref()[i],
+        _ => {
+            let mut sum = ExactSum::default();
+            terms.iter().for_each(|term| sum.add(term.as_ref()[i]));
+            sum.round()
+        }
+    })
+}
+
 /// In a fixed order, for inner loops that need no exact sum.
 pub(crate) fn quick_dot(a: &[f64], b: &[f64]) -> f64 {
     of_pieces(a.len(), |piece| dot_of_piece(&a[piece.clone()], &b[piece])).into_iter().sum()

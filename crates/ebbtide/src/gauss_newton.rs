@@ -2,6 +2,7 @@
 
 use crate::side_by_side::side_by_side;
 use crate::{Client, Error, Linearization, Product, Result, Tensor, Tensors, Watch};
+use ebbtide_calibration::vector::add_up;
 use ebbtide_calibration::{Controls, Heed, NeedsAllModes, Posterior};
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -13,8 +14,11 @@ pub struct GaussNewton {
     /// One for each event, whose matrices are added up.
     compared: Vec<Linearization>,
     uncompared: Vec<Linearization>,
-    free: Free,
+    cells: Cells,
 }
+
+/// With the event that each input is the own of, unless all share it.
+struct Cells(Free, Vec<Option<usize>>);
 
 impl GaussNewton {
     /// At a vector of values. The other cells keep those of `model`.
@@ -24,10 +28,24 @@ impl GaussNewton {
 
     /// The same for the sum of several models' misfits.
     pub fn of_events(models: &[&Linearization], free: Free, values: &[f64]) -> Result<Self> {
-        let moved = models.iter().map(|model| model.at(unpack(model, &free, values, |kept| kept)?));
+        let owners = vec![None; free.len()];
+        Self::of_members(models, free, owners, values)
+    }
+
+    /// The same, where each input of `free` is shared, or is the own of the model with some number.
+    pub fn of_members(
+        models: &[&Linearization],
+        free: Free,
+        owners: Vec<Option<usize>>,
+        values: &[f64],
+    ) -> Result<Self> {
+        let cells = Cells(free, owners);
+        let moved = models.iter().enumerate();
+        let moved = moved
+            .map(|(number, model)| model.at(cells.unpack(number, model, values, |kept| kept)?));
         let compared: Vec<_> = moved.collect::<Result<_>>()?;
         let uncompared = compared.iter().map(Linearization::uncompared).collect::<Result<_>>()?;
-        Ok(Self { compared, uncompared, free })
+        Ok(Self { compared, uncompared, cells })
     }
 
     /// It is not compared with other ranks, since it only steers a search.
@@ -76,13 +94,13 @@ impl GaussNewton {
         watch: Watch,
     ) -> Result<(Vec<Vec<f64>>, bool)> {
         let (mut tangents, mut are_all) = (vec![Vec::new(); directions.len()], true);
-        for model in &self.uncompared {
+        for (number, model) in self.uncompared.iter().enumerate() {
             let (model, names, has_all) = model.with_residuals_shown()?;
             are_all &= has_all;
             if names.is_empty() {
                 continue;
             }
-            let vectors = directions.iter().map(|x| unpack(&model, &self.free, x, |_| 0.0));
+            let vectors = directions.iter().map(|x| self.cells.unpack(number, &model, x, |_| 0.0));
             let (product, vectors) = (Product::Jvp(Some(names)), vectors.collect::<Result<_>>()?);
             let outcomes = model.multiply_all(client, &product, vectors, watch)?;
             for (all, outcome) in tangents.iter_mut().zip(outcomes) {
@@ -99,58 +117,77 @@ impl GaussNewton {
         directions: &[Vec<f64>],
         watch: Watch,
     ) -> Result<Vec<Vec<f64>>> {
-        let each = side_by_side(events, watch, |model, watch| {
-            self.of_one(model, client, directions, watch)
+        if events.is_empty() {
+            return Err(Error::Input("there are no events".into()));
+        }
+        let each = side_by_side(events.iter().enumerate(), watch, |(number, model), watch| {
+            self.of_one(number, model, client, directions, watch)
         })?;
-        let add = |mut sums: Vec<Vec<f64>>, more: Vec<Vec<f64>>| {
-            sums.iter_mut().flatten().zip(more.iter().flatten()).for_each(|(sum, x)| *sum += x);
-            sums
-        };
-        each.into_iter().reduce(add).ok_or_else(|| Error::Input("there are no events".into()))
+        let sum = |way: usize| add_up(&Vec::from_iter(each.iter().map(|products| &products[way])));
+        Ok((0..directions.len()).map(sum).collect())
     }
 
     fn of_one(
         &self,
+        number: usize,
         model: &Linearization,
         client: &Client,
         directions: &[Vec<f64>],
         watch: Watch,
     ) -> Result<Vec<Vec<f64>>> {
         let vectors =
-            directions.iter().map(|direction| unpack(model, &self.free, direction, |_| 0.0));
+            directions.iter().map(|direction| self.cells.unpack(number, model, direction, |_| 0.0));
         let outcomes = model.multiply_all(
             client,
             &Product::GaussNewton,
             vectors.collect::<Result<_>>()?,
             watch,
         )?;
-        let pack = |fields: &Tensors| {
-            let cells =
-                self.free.iter().flat_map(|(name, free)| fields[name].elements.iter().zip(free));
-            cells.filter_map(|(&x, &is_free)| is_free.then_some(x)).collect()
-        };
-        Ok(outcomes.iter().map(|outcome| pack(&outcome.gradient)).collect())
+        Ok(outcomes.iter().map(|outcome| self.cells.pack(number, &outcome.gradient)).collect())
     }
 }
 
-/// Whole fields from a vector. `other` gives each cell that is not free, from the model's value there.
-fn unpack(
-    model: &Linearization,
-    free: &Free,
-    vector: &[f64],
-    other: fn(f64) -> f64,
-) -> Result<Tensors> {
-    let mut vector = vector.iter().copied();
-    let field = |(name, free): &(Arc<str>, Vec<bool>)| {
-        let Tensor { shape, elements } =
-            model.problem.inputs.get(name).filter(|x| x.elements.len() == free.len())?;
-        let cell =
-            |(&x, &is_free): (&f64, &bool)| if is_free { vector.next() } else { Some(other(x)) };
-        let elements = elements.iter().zip(free).map(cell).collect::<Option<_>>()?;
-        Some((name.clone(), Tensor { shape: shape.clone(), elements }))
-    };
-    let fields = free.iter().map(field).collect::<Option<_>>().filter(|_| vector.len() == 0);
-    fields.ok_or_else(|| Error::Input("the vector does not fit the inputs' free cells".into()))
+impl Cells {
+    /// Each input's name, if an event has it, and its free cells.
+    fn of(&self, event: usize) -> impl Iterator<Item = (Option<&Arc<str>>, &[bool])> {
+        self.0.iter().zip(&self.1).map(move |((name, free), owner)| {
+            (owner.is_none_or(|owner| owner == event).then_some(name), &free[..])
+        })
+    }
+
+    /// With zeros for the other events' own inputs.
+    fn pack(&self, event: usize, fields: &Tensors) -> Vec<f64> {
+        let cells = self.of(event).flat_map(|(name, free)| {
+            let field = name.map(|name| &fields[name].elements);
+            (0..free.len()).filter(|&i| free[i]).map(move |i| field.map_or(0.0, |field| field[i]))
+        });
+        cells.collect()
+    }
+
+    /// An event's whole fields from a vector. `other` gives each cell that is not free, from the
+    /// model's value there.
+    fn unpack(
+        &self,
+        event: usize,
+        model: &Linearization,
+        mut vector: &[f64],
+        other: fn(f64) -> f64,
+    ) -> Result<Tensors> {
+        let unfit = || Error::Input("the vector does not fit the inputs' free cells".into());
+        let mut fields = Tensors::new();
+        for (name, free) in self.of(event) {
+            let count = free.iter().filter(|&&is_free| is_free).count();
+            let mut own = vector.split_off(..count).ok_or_else(unfit)?.iter().copied();
+            let Some(name) = name else { continue };
+            let input = model.problem.inputs.get(name).filter(|x| x.elements.len() == free.len());
+            let Tensor { shape, elements } = input.ok_or_else(unfit)?;
+            let cell =
+                |(&x, &is_free): (&f64, &bool)| if is_free { own.next() } else { Some(other(x)) };
+            let elements = elements.iter().zip(free).map_while(cell).collect();
+            fields.insert(name.clone(), Tensor { shape: shape.clone(), elements });
+        }
+        if vector.is_empty() { Ok(fields) } else { Err(unfit()) }
+    }
 }
 
 impl From<NeedsAllModes> for Error {

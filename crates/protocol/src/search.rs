@@ -19,7 +19,7 @@ pub static CALIBRATION: Format = Format {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Search {
     pub settings: Upload,
-    /// Further problems with the same parameters. Their misfits are added to the first's, in order.
+    /// Further problems with the same parameters. Their misfits are added to the first's.
     pub others: Vec<Case>,
     /// Whose gradients they are, so users never share a calibration. The node fills it in.
     pub owner: String,
@@ -108,8 +108,9 @@ impl Spec {
         const PROGRAM_GROWTH: u64 = 64;
         let programs = self.others().map(|case| case.program.len).sum::<u64>() + self.program.len;
         let vectors = ebbtide_calibration::Search::bytes(self.gradient_bytes() as usize / 8);
-        let starts = self.others().count() as u64 * self.gradient_bytes();
-        PROCESS_BYTES + PROGRAM_GROWTH * programs + vectors as u64 + starts
+        // Each further problem's start, and its gradient.
+        let others = 2 * self.others().count() as u64 * self.gradient_bytes();
+        PROCESS_BYTES + PROGRAM_GROWTH * programs + vectors as u64 + others
     }
 }
 

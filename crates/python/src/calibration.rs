@@ -45,6 +45,12 @@ impl From<calibration::Invalid> for Raised {
     }
 }
 
+#[pyfunction]
+pub fn add_up<'py>(py: Python<'py>, terms: Vec<PyReadonlyArray1<f64>>) -> PyResult<Vector<'py>> {
+    let terms = terms.iter().map(|term| term.as_slice()).collect::<Result<Vec<_>, _>>()?;
+    Ok(PyArray1::from_vec(py, calibration::vector::add_up(&terms)))
+}
+
 pub fn heed_signals() -> PyResult<()> {
     Python::attach(|py| py.check_signals())
 }

@@ -40,7 +40,7 @@ mod _native {
     #[pymodule_export]
     use crate::audit::listen_to_openings;
     #[pymodule_export]
-    use crate::calibration::{Controls, Question, Search};
+    use crate::calibration::{Controls, Question, Search, add_up};
     #[pymodule_export]
     use crate::comm::wait_among;
     #[pymodule_export]

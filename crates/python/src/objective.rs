@@ -90,14 +90,16 @@ impl Objective {
     fn gauss_newton(
         events: Vec<PyRef<Self>>,
         free: Vec<(String, PyReadonlyArray1<bool>)>,
+        owners: Vec<Option<usize>>,
         values: PyReadonlyArray1<f64>,
     ) -> PyResult<GaussNewton> {
         let free = free.into_iter().map(|(name, cells)| (name.into(), cells.as_array().to_vec()));
         let models = events.iter().map(|event| event.0.linearization().map_err(from_job));
         let models: Vec<_> = models.collect::<PyResult<_>>()?;
-        ebbtide::GaussNewton::of_events(
+        ebbtide::GaussNewton::of_members(
             &Vec::from_iter(&models),
             free.collect(),
+            owners,
             values.as_slice()?,
         )
         .map(GaussNewton)

@@ -1,4 +1,5 @@
-"""`ebbtide calibrate`, whose options the native command has parsed and hands on as JSON."""
+"""`ebbtide calibrate`, and `ebbtide gradient` for several members. The native command has parsed
+their options, and hands them on as JSON."""
 
 import json
 import os
@@ -11,10 +12,10 @@ from ebbtide.calibration.result import Calibration
 from ebbtide.calibration.settings import OTHERS
 from ebbtide.errors import InputError
 from ebbtide.files.remote import is_url
+from ebbtide.run import gradient
 
 
-def calibrate(keywords: str, as_inputs: Callable[[str], Any]) -> bytes:
-    """Gives the summary and the figures."""
+def _read(keywords: str, as_inputs: Callable[[str], Any]) -> dict[str, Any]:
     kinds = json.loads(keywords)
     given = {
         name: read(value)
@@ -26,8 +27,22 @@ def calibrate(keywords: str, as_inputs: Callable[[str], Any]) -> bytes:
         for setting in texts:
             input, has_input, text = setting.rpartition("=")
             given.setdefault(name, {})[input if has_input else OTHERS] = SETTINGS[name](text)
-    out, given["inputs"] = given.pop("out", None), as_inputs(given["inputs"])
-    modes = given.pop("modes", None)
+    return given | {"inputs": [as_inputs(_place(path)) for path in kinds["inputs"]]}
+
+
+def members(keywords: str, as_inputs: Callable[[str], Any]) -> bytes:
+    given = _read(keywords, as_inputs)
+    out = given.pop("out")
+    (found := gradient(**given)).save(out)
+    figures = {"misfit": found.misfit, "checksum": found.checksum}
+    figures["members"] = [{"job": x.provenance["job"], "misfit": x.misfit} for x in found.members]
+    return json.dumps([repr(found), figures]).encode()
+
+
+def calibrate(keywords: str, as_inputs: Callable[[str], Any]) -> bytes:
+    """Gives the summary and the figures."""
+    given = _read(keywords, as_inputs)
+    out, modes = given.pop("out", None), given.pop("modes", None)
     if out is None:
         job = submit_calibration(**given)
         return json.dumps([job.id, {"job": job.id}]).encode()

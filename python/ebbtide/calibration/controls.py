@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide import _native
+from ebbtide.calibration.events import Home
 from ebbtide.calibration.objective import Vector
 from ebbtide.calibration.settings import Setting, for_each, spread
 from ebbtide.errors import InputError
@@ -26,10 +27,13 @@ class Controls:
         dataset: Dataset,
         free: Mapping[str, NDArray[np.bool_]],
         wet: Mapping[str, Any] | None = None,
+        homes: Mapping[str, Home] | None = None,
         **settings: Setting,
     ) -> None:
-        self._dataset, self._free, self._wet = dataset, free, wet
-        given = {key: for_each(key, setting, list(free)) for key, setting in settings.items()}
+        self._homes = homes or {name: Home(dataset, name) for name in free}
+        self._free, self._wet = free, wet
+        inputs = {name: home.input for name, home in self._homes.items()}
+        given = {key: for_each(key, setting, inputs) for key, setting in settings.items()}
         self._given = given
         each = self.each()
         self.digest = b"".join(
@@ -57,14 +61,14 @@ class Controls:
 
     def _as_stored(self, cell: re.Match[str]) -> str:
         """The search names a cell in the model's layout."""
-        label, index = self._dataset.label(cell[1]), json.loads(cell[2])
+        label, index = self._homes[cell[1]].label, json.loads(cell[2])
         return f"`{cell[1]}{label.users_cell(index) if label else index}` has"
 
     def _vectors(self, name: str, given: Mapping[str, Any]) -> dict[str, Any]:
-        free = self._free[name]
+        free, home = self._free[name], self._homes[name]
 
         def cells(keyword: str, value: Any) -> Vector | None:
-            return None if value is None else spread(keyword, value, name, self._dataset)[free]
+            return None if value is None else spread(keyword, value, home.input, home.dataset)[free]
 
         bounds = (None, None) if given["bounds"] is None else given["bounds"]
         if not isinstance(bounds, tuple | list) or len(bounds) != 2:
@@ -76,11 +80,11 @@ class Controls:
             raise InputError(
                 f"the `smoothing` of `{name}` is {lengths!r}, but must be a length in cells"
             ) from error
-        if (label := self._dataset.label(name)) and smoothing.size == free.ndim:
+        if (label := home.label) and smoothing.size == free.ndim:
             smoothing = smoothing[[label.dims.index(dim) for dim in label.order]]
         return {
             "free": free.ravel(),
-            "start": self._dataset[name][free].astype(float),
+            "start": home.start[free].astype(float),
             "lower": cells("bounds", bounds[0]),
             "upper": cells("bounds", bounds[1]),
             **{key: cells(key, given[key]) for key in ("scale", "prior_mean", "prior_sigma")},

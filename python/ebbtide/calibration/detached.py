@@ -4,7 +4,7 @@ from typing import Unpack
 
 from ebbtide import _native
 from ebbtide.calibration.controls import Controls
-from ebbtide.calibration.events import Sources
+from ebbtide.calibration.events import Own, Sources
 from ebbtide.calibration.objective import Objective
 from ebbtide.calibration.search import course, default_series, identify
 from ebbtide.calibration.settings import Setting
@@ -20,6 +20,7 @@ def submit_calibration(
     *,
     ranks: int | None = None,
     plain_ranks: bool = False,
+    own: Own = None,
     bounds: Setting = None,
     scale: Setting = None,
     prior_mean: Setting = None,
@@ -37,19 +38,20 @@ def submit_calibration(
     **options: Unpack[Options],
 ) -> Job:
     """Has the cluster run a calibration, and returns at once. The job's `result` is a `Calibration`
-    with the bits that `calibrate` gives. Arguments are those of `calibrate`, but for `callback` and
-    `logbook`."""
-    for name, given in (("callback", callback), ("logbook", logbook)):
+    with the bits that `calibrate` gives. Arguments are those of `calibrate`, but for `callback`,
+    `logbook` and `own`."""
+    for name, given in (("callback", callback), ("logbook", logbook), ("own", own or None)):
         if given is not None:
             raise InputError(f"a search in the cluster can have no `{name}`: use `eb.calibrate`")
     limits = course(method, iterations, tolerance)
     with Objective(
-        model, inputs, ranks, plain_ranks, mask, cluster, dir, progress, options
+        model, inputs, ranks, plain_ranks, own, mask, cluster, dir, progress, options
     ) as objective:
         controls = Controls(
             objective._dataset,
             objective._free,
             objective._wet,
+            objective._homes,
             bounds=bounds,
             scale=scale,
             prior_mean=prior_mean,

@@ -1,31 +1,67 @@
-"""Several runs of one model, such as storms, that share the inputs of `wrt`."""
+"""Several runs of one model, such as storms, members or windows. They share the inputs of `wrt`,
+except those that each has as its own."""
 
 import copy
 import hashlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import reduce
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ebbtide import _native
 from ebbtide.errors import Error, InputError
 from ebbtide.files import Dataset, Source
+from ebbtide.files.dataset import as_input
 from ebbtide.files.grids import same_cells
+from ebbtide.files.labels import Label
 from ebbtide.files.roles import is_geographic
 from ebbtide.program import Model, TracedModel, traced
 from ebbtide.run import Options, parse, problem
 
 #: The inputs of one event, or a list of them.
 Sources = Source | Sequence[Source]
+#: The inputs of `wrt` that the events do not share.
+Own = str | Iterable[str] | None
+
+
+class Home(NamedTuple):
+    """Where a field that may change is an input."""
+
+    dataset: Dataset
+    input: str
+    #: The number of the event whose own it is.
+    owner: int | None = None
+
+    @property
+    def start(self) -> NDArray[Any]:
+        return self.dataset[self.input]
+
+    @property
+    def label(self) -> Label | None:
+        return self.dataset.label(self.input)
+
+    def labelled(self, name: str, values: NDArray[Any]) -> Any:
+        return as_input(name, values, self.label)
+
+    def among(self, of_each: list[Any]) -> list[Any]:
+        """Those of the events that have it."""
+        return of_each if self.owner is None else [of_each[self.owner]]
 
 
 class Events:
     """It stands for their native objectives as if they were one."""
 
     def __init__(
-        self, model: Model, inputs: Sources, ranks: int | None, plain_ranks: bool, options: Options
+        self,
+        model: Model,
+        inputs: Sources,
+        ranks: int | None,
+        plain_ranks: bool,
+        own: Own,
+        options: Options,
     ) -> None:
         sources: Any = inputs if isinstance(inputs, list | tuple) else [inputs]
         if not sources:
@@ -35,13 +71,14 @@ class Events:
         self.each: list[Any] = []
         self.wrt: list[str] = []
         self._model, self._ranks = model, ranks
+        self._own = own.split(",") if isinstance(own, str) else [*(own or ())]
         self._options = [parse(options, source) for source in sources]
         for number, source in enumerate(sources):
             with _naming(number, len(sources)):
                 parsed, dataset = self._options[number], Dataset(source)
                 program = traced(model, dataset, ranks, parsed.wrt, plain_ranks)
                 wrt = list(dict.fromkeys(parsed.wrt or program.default_wrt))
-                _check_wrt(wrt, program)
+                _check_wrt(wrt, self._own, program)
                 dataset.detach(wrt)
                 if number:
                     self._require_shared(wrt, dataset)
@@ -49,15 +86,27 @@ class Events:
             self.wrt = wrt
             self.datasets.append(dataset)
             self.programs.append(program)
+        #: The fields that may change. Each event's own has its number after the input's name.
+        self.homes: dict[str, Home] = {}
+        for name in self.wrt:
+            if name not in self._own:
+                self.homes[name] = Home(self.datasets[0], name)
+                continue
+            for number, dataset in enumerate(self.datasets):
+                if (own_name := f"{name}_{number}") in self.wrt:
+                    raise InputError(f"`{own_name}` names both an input and an event's `{name}`")
+                self.homes[own_name] = Home(dataset, name, number)
 
     def _require_shared(self, wrt: list[str], dataset: Dataset) -> None:
         first = self.datasets[0]
         if wrt != self.wrt:
             raise InputError("the model has another default for `wrt` than in the first: give one")
-        for name in wrt:
+        for name in (name for name in wrt if name not in self._own):
             _require_same_cells(name, first, dataset)
             if not np.array_equal(dataset[name], first[name], equal_nan=True):
-                raise InputError(f"`{name}` is shared, so it must start as in the first event")
+                raise InputError(
+                    f"`{name}` is shared, so it must start as in the first event, or be in `own`"
+                )
 
     def __getattr__(self, name: str) -> Any:
         """What concerns only their series goes by the first."""
@@ -73,17 +122,20 @@ class Events:
         return plain
 
     def wet(self, name: str) -> Any:
-        """The cells of an input that are wet in any event."""
-        shape = self.datasets[0][name].shape[-2:]
-        return reduce(np.logical_or, [program.wet(shape) for program in self.programs])
+        """The cells of a field that are wet in any event that has it."""
+        home = self.homes[name]
+        return reduce(
+            np.logical_or, [x.wet(home.start.shape[-2:]) for x in home.among(self.programs)]
+        )
 
     def sources(self) -> set[str]:
         """The files that their jobs are known to read."""
         return {path for x in self.datasets for path in x.sources() | x.other_sources}
 
     def set(self, name: str, elements: Any) -> None:
-        for event in self.each:
-            event.set(name, elements)
+        home = self.homes.get(name, Home(self.datasets[0], name))
+        for event in home.among(self.each):
+            event.set(home.input, elements)
 
     def set_series(self, series: str) -> None:
         for event in self.each:
@@ -108,11 +160,26 @@ class Events:
         return [sum(column) for column in zip(*(x.traffic() for x in self.each), strict=True)]
 
     def gauss_newton(self, free: Any, values: Any) -> Any:
-        return _native.Objective.gauss_newton(self.each, free, values)
+        cells = [(home.input, free[name].ravel()) for name, home in self.homes.items()]
+        owners = [home.owner for home in self.homes.values()]
+        return _native.Objective.gauss_newton(self.each, cells, owners, values)
 
     def evaluate(self, client: Any, watcher: Any) -> Any:
         """Their outcomes, from jobs that run side by side."""
         return _native.Objective.evaluate(self.each, client, watcher)
+
+    def add_up(self, outcomes: list[Any]) -> tuple[float, dict[str, NDArray[np.float64]]]:
+        """The misfit and each field's gradient. Sums are rounded once, so no order matters."""
+        gradients = [dict(outcome.gradient()) for outcome in outcomes]
+        return float(_sum([np.array(x.misfit) for x in outcomes])), {
+            name: _sum([each[home.input] for each in home.among(gradients)])
+            for name, home in self.homes.items()
+        }
+
+
+def _sum(terms: list[NDArray[np.float64]]) -> NDArray[np.float64]:
+    first, *others = terms
+    return _native.add_up([x.ravel() for x in terms]).reshape(first.shape) if others else first
 
 
 def _require_same_cells(name: str, first: Dataset, other: Dataset) -> None:
@@ -147,10 +214,12 @@ def _naming(number: int, count: int) -> Iterator[None]:
         raise
 
 
-def _check_wrt(wrt: list[str], program: TracedModel) -> None:
+def _check_wrt(wrt: list[str], own: list[str], program: TracedModel) -> None:
     read = ", ".join(name for name in program.inputs if name not in program.shaped_by)
     if not wrt:
         raise InputError(f"`wrt` must name the inputs to vary. The model reads {read}")
     for name in wrt:
         if name not in program.inputs:
             raise InputError(f"`wrt` names `{name}`, but the model reads only {read}")
+    for name in (name for name in own if name not in wrt):
+        raise InputError(f"`own` names `{name}`, but `wrt` is {', '.join(wrt)}")

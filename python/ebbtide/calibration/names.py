@@ -23,3 +23,18 @@ def beside(
         is_free = unused(name, fields) == name
         arrays[name if is_free else unused(name, {**added, **arrays})] = array
     return arrays
+
+
+def apart(arrays: "Mapping[str, xarray.DataArray]") -> "dict[str, xarray.DataArray]":
+    """Events' own fields may be at other times or places. Such an axis becomes the field's own."""
+    first: dict[object, xarray.Variable] = {}
+    found = {}
+    for name, x in arrays.items():
+        others = set()
+        for key, c in x.coords.variables.items():
+            known = first.setdefault(key, c) if c.ndim else c
+            if not (known.equals(c) or (known.ndim == 1 and known.equals(c[::-1]))):
+                others |= {*c.dims}
+        moved = others | {key for key, c in x.coords.items() if others & {*c.dims}}
+        found[name] = x.rename({key: f"{name}_{key}" for key in moved}) if moved else x
+    return found

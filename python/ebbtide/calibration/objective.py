@@ -3,13 +3,13 @@
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from functools import cached_property, reduce
+from functools import cached_property
 from typing import TYPE_CHECKING, Any, Literal, Unpack
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.calibration.events import Events, Sources
+from ebbtide.calibration.events import Events, Own, Sources
 from ebbtide.calibration.settings import (
     Setting,
     check_kinds,
@@ -41,13 +41,15 @@ class Objective(Summarised):
         inputs: Sources,
         ranks: int | None,
         plain_ranks: bool,
+        own: Own,
         mask: Setting,
         cluster: Cluster | Place | None,
         dir: Place | None,
         progress: Progress,
         options: Options,
     ) -> None:
-        self._native = Events(model, inputs, ranks, plain_ranks, options)
+        self._native = Events(model, inputs, ranks, plain_ranks, own, options)
+        self._homes = self._native.homes
         self.wrt, self._dataset = self._native.wrt, self._native.datasets[0]
         #: The inputs that the latest call gave other data, as they first were, unless streamed.
         self._replaced: dict[str, Vector | None] = {}
@@ -56,9 +58,9 @@ class Objective(Summarised):
         self._values: dict[str, Vector] = {}
         if options.get("series") is None:
             self._native.set_series(f"gradients-{self._native.fingerprint()[:16]}")
-        masks = for_each("mask", mask, self.wrt)
-        self._wet = {name: self._native.wet(name) for name in self.wrt}
-        self._free = {name: self._free_cells(name, masks[name]) for name in self.wrt}
+        masks = for_each("mask", mask, {name: x.input for name, x in self._homes.items()})
+        self._wet = {name: self._native.wet(name) for name in self._homes}
+        self._free = {name: self._free_cells(name, masks[name]) for name in self._homes}
         self._counts = [np.count_nonzero(free) for free in self._free.values()]
         #: For each input of `wrt`, the cells that may change, laid out as it is stored.
         self.free = {name: self._as_stored(name, free) for name, free in self._free.items()}
@@ -71,17 +73,17 @@ class Objective(Summarised):
     def __call__(self, values: Any, *, data: Mapping[str, Any] | None = None) -> tuple[float, Any]:
         """`data` has other values, for this call alone, of some inputs outside `wrt`."""
         if isinstance(values, Mapping):
-            unknown = set(values) - set(self.wrt)
+            unknown = set(values) - set(self._homes)
             if unknown:
-                raise InputError(f"`{unknown.pop()}` is not in `wrt`: {', '.join(self.wrt)}")
-            fields = {name: self._whole(name, values) for name in self.wrt}
+                raise InputError(f"`{unknown.pop()}` is not in `wrt`: {', '.join(self._homes)}")
+            fields = {name: self._whole(name, values) for name in self._homes}
             with self._turn:
                 self._set_data(data or {})
                 self._set(fields)
                 misfit, gradient = self._evaluate()
             notes, slopes = self._outcome.notes, self._unpack(gradient, elsewhere=0.0)
             return misfit, {
-                name: as_gradient(name, x, self._dataset.label(name), notes)
+                name: as_gradient(name, x, self._homes[name].label, notes)
                 for name, x in slopes.items()
             }
         with self._turn:  # Some optimisers call from several threads.
@@ -93,7 +95,7 @@ class Objective(Summarised):
     @property
     def start(self) -> Vector:
         """The values that the inputs came with."""
-        return self._pack({name: self._dataset[name] for name in self.wrt})[self._order].copy()
+        return self._pack({name: x.start for name, x in self._homes.items()})[self._order].copy()
 
     def fields(self, values: Any) -> "dict[str, xarray.DataArray]":
         """A vector as whole fields with their coordinates. Cells that are not free are as given."""
@@ -101,7 +103,7 @@ class Objective(Summarised):
 
     def _fields(self, values: Vector) -> "dict[str, xarray.DataArray]":
         fields = self._unpack(np.array(values))
-        return {name: self._dataset.labelled(name, x) for name, x in fields.items()}
+        return {name: self._homes[name].labelled(name, x) for name, x in fields.items()}
 
     @property
     def last(self) -> Result | None:
@@ -150,7 +152,7 @@ class Objective(Summarised):
         self._native.conclude(self._cluster._client, name, None, gradients())
 
     def _as_stored(self, name: str, field: NDArray[Any]) -> NDArray[Any]:
-        label = self._dataset.label(name)
+        label = self._homes[name].label
         return np.array(label.restore(field).values) if label else field
 
     @cached_property
@@ -210,12 +212,13 @@ class Objective(Summarised):
 
     def _whole(self, name: str, values: Mapping[str, Any]) -> Vector:
         """A field counts in all its cells that have numbers, and one number in the free cells."""
-        first = self._dataset[name]
+        home = self._homes[name]
+        first = home.start
         if name not in values:
             return np.array(first, float)
         given = values[name]
-        check_stand_in(given, name, self._dataset, self._native.programs[0])
-        field = spread(name, given, name, self._dataset)
+        check_stand_in(given, home.input, home.dataset, home.among(self._native.programs)[0])
+        field = spread(name, given, home.input, home.dataset)
         is_field = isinstance(given, str) or np.ndim(given) > 0
         counts = self._free[name] | (is_field & np.isfinite(field))
         return np.where(counts, field, first)
@@ -233,10 +236,8 @@ class Objective(Summarised):
             if not self._has_warned:
                 self._has_warned = outcome.falls_short
                 warn_if_unchecked("a gradient", outcome)
-        # In order and with plain rounding, as a search in the cluster adds them.
-        misfit = reduce(np.add, [outcome.misfit for outcome in self._outcomes])
-        gradients = (self._pack(dict(outcome.gradient())) for outcome in self._outcomes)
-        return float(misfit), reduce(np.add, gradients)
+        misfit, gradient = self._native.add_up(self._outcomes)
+        return misfit, self._pack(gradient)
 
     def _evaluate_on_plain_ranks(self) -> None:
         plain = self._native.on_plain_ranks()
@@ -245,13 +246,12 @@ class Objective(Summarised):
         plain.evaluate(self._cluster._client, self._watcher)
 
     def _gauss_newton(self, values: Vector) -> Any:
-        free = [(name, cells.ravel()) for name, cells in self._free.items()]
-        return self._native.gauss_newton(free, values)
+        return self._native.gauss_newton(self._free, values)
 
     def _free_cells(self, name: str, mask: Any) -> NDArray[np.bool_]:
-        start = self._dataset[name]
-        allowed = self._wet[name] if mask is None else spread("mask", mask, name, self._dataset)
-        return np.asarray(np.isfinite(start) & (allowed > 0))
+        dataset, input, _ = self._homes[name]
+        allowed = self._wet[name] if mask is None else spread("mask", mask, input, dataset)
+        return np.asarray(np.isfinite(dataset[input]) & (allowed > 0))
 
     def _pack(self, fields: Mapping[str, NDArray[Any]]) -> Vector:
         """The vector may be a view of a field."""
@@ -268,7 +268,7 @@ class Objective(Summarised):
             if part.size == free.size:
                 fields[name] = part.reshape(free.shape)
                 continue
-            rest = self._dataset[name] if elsewhere is None else elsewhere
+            rest = self._homes[name].start if elsewhere is None else elsewhere
             fields[name] = np.full(free.shape, rest, float)
             fields[name][free] = part
         return fields
@@ -281,6 +281,7 @@ def value_and_gradient(
     ranks: int | None = None,
     plain_ranks: bool = False,
     compare: bool | Literal["first"] = True,
+    own: Own = None,
     mask: Setting = None,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
@@ -297,7 +298,9 @@ def value_and_gradient(
     """
     if compare not in (True, False, "first"):
         raise InputError(f'`compare` is {compare!r}, but must be True, False or "first"')
-    objective = Objective(model, inputs, ranks, plain_ranks, mask, cluster, dir, progress, options)
+    objective = Objective(
+        model, inputs, ranks, plain_ranks, own, mask, cluster, dir, progress, options
+    )
     objective._native.set_compared(bool(compare))
     objective._compares_once = compare == "first"
     return objective

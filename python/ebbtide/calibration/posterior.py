@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from ebbtide.calibration.names import beside, unused
+from ebbtide.calibration.names import apart, beside, unused
 from ebbtide.calibration.objective import Vector
 from ebbtide.errors import InputError
 from ebbtide.files import save_result
@@ -38,9 +38,9 @@ class Posterior(Summarised):
     @cached_property
     def std(self) -> "dict[str, xarray.DataArray]":
         """Each cell's standard deviation: zero if it was not free, and infinite if unbounded."""
-        dataset, fields = self._objective._dataset, self._objective._unpack(self._native.std(), 0.0)
+        homes, fields = self._objective._homes, self._objective._unpack(self._native.std(), 0.0)
         return {
-            name: dataset.labelled(name, np.where(np.isnan(dataset[name]), np.nan, x))
+            name: homes[name].labelled(name, np.where(np.isnan(homes[name].start), np.nan, x))
             for name, x in fields.items()
         }
 
@@ -62,7 +62,7 @@ class Posterior(Summarised):
         bars = {f"std_{name}": x for name, x in self.std.items()}
         arrays = self._calibration._arrays()
         spectrum = {"eigenvalues": xarray.DataArray(self.eigenvalues, dims=unused("mode", arrays))}
-        return as_dataset(beside(arrays, bars | spectrum), self.provenance)
+        return as_dataset(apart(beside(arrays, bars | spectrum)), self.provenance)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""

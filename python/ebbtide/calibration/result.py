@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from ebbtide.calibration.controls import Controls
-from ebbtide.calibration.names import beside, unused
+from ebbtide.calibration.names import apart, beside, unused
 from ebbtide.calibration.objective import Objective, Vector
 from ebbtide.calibration.posterior import Posterior
 from ebbtide.errors import InputError
@@ -137,7 +137,7 @@ class Calibration:
     def to_dataset(self) -> "xarray.Dataset":
         """The fields under their own names, `misfit`, and each column as `history_NAME`, with the
         provenance as attributes."""
-        return as_dataset(self._arrays(), self.provenance)
+        return as_dataset(apart(self._arrays()), self.provenance)
 
     def _arrays(self) -> "dict[str, xarray.DataArray]":
         import xarray

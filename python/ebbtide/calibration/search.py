@@ -13,22 +13,23 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.calibration.answers import Answers
 from ebbtide.calibration.controls import Controls
+from ebbtide.calibration.events import Own, Sources
 from ebbtide.calibration.logbook import PREFIX, Logbook, default_shelf
 from ebbtide.calibration.objective import Objective
 from ebbtide.calibration.result import Calibration, Iteration, Stats
 from ebbtide.calibration.settings import Setting
 from ebbtide.errors import InputError
-from ebbtide.files import Source
 from ebbtide.program import Model
 from ebbtide.run import Cluster, Options, Place, Progress
 
 
 def calibrate(
     model: Model,
-    inputs: Source,
+    inputs: Sources,
     *,
     ranks: int | None = None,
     plain_ranks: bool = False,
+    own: Own = None,
     bounds: Setting = None,
     scale: Setting = None,
     prior_mean: Setting = None,
@@ -65,7 +66,7 @@ def calibrate(
     stats = Stats()
     with (
         Objective(
-            model, inputs, ranks, plain_ranks, mask, cluster, dir, progress, options
+            model, inputs, ranks, plain_ranks, own, mask, cluster, dir, progress, options
         ) as objective,
         ExitStack() as stack,
     ):
@@ -73,6 +74,7 @@ def calibrate(
             objective._dataset,
             objective._free,
             objective._wet,
+            objective._homes,
             bounds=bounds,
             scale=scale,
             prior_mean=prior_mean,

@@ -21,13 +21,16 @@ Setting = Any
 OTHERS = ...
 
 
-def for_each(keyword: str, setting: Setting, wrt: list[str]) -> dict[str, Any]:
+def for_each(keyword: str, setting: Setting, inputs: Mapping[str, str]) -> dict[str, Any]:
+    """`inputs` has each field's input. A setting for that serves every event's own."""
     if not isinstance(setting, Mapping):
-        return dict.fromkeys(wrt, setting)
+        return dict.fromkeys(inputs, setting)
     for name in setting:
-        if name not in (*wrt, OTHERS):
-            raise InputError(f"`{keyword}` is given for `{name}`, but `wrt` is {', '.join(wrt)}")
-    return {name: setting.get(name, setting.get(OTHERS)) for name in wrt}
+        if name not in (*inputs, *inputs.values(), OTHERS):
+            wrt = ", ".join(dict.fromkeys(inputs.values()))
+            raise InputError(f"`{keyword}` is given for `{name}`, but `wrt` is {wrt}")
+    others = setting.get(OTHERS)
+    return {name: setting.get(name, setting.get(input, others)) for name, input in inputs.items()}
 
 
 def spread(keyword: str, value: Any, name: str, dataset: Dataset) -> NDArray[np.float64]:

@@ -85,7 +85,7 @@ class Dataset:
         if not isinstance(source, Mapping | str | os.PathLike):
             raise InputError(
                 f"the inputs must be a dataset, a dict or a file, not {type(source).__name__}. "
-                "Only a calibration or an objective takes a list of events"
+                "Only `gradient`, a calibration or an objective takes a list of events"
             )
         #: The arrays' file. A dataset in memory names none: it may have changed since it was read.
         self.path: str | None = None

@@ -21,12 +21,17 @@ def check_start(
 ) -> list[str]:
     """For an input of times that all lie before the run, or all after it. That is the sign of a
     wrong `start`, unless some other observations do not. It gives the inputs that it has read."""
-    names = dataset.look("listing")
-    sets = [x.removesuffix("_chart") for x in names if x.endswith("_chart")]
-    read = [x for each in (*sets, "reading") if (x := f"{each}_time") in names and x != name]
+    read = other_times(dataset, name)
     if not any((dataset[x] > 0 if are_early else dataset[x] <= length).any() for x in read):
         raise InputError(no_times(what, dataset[name], length))
     return read
+
+
+def other_times(dataset: WatchedDataset, name: str) -> list[str]:
+    """The inputs with the times of all other observations."""
+    names = dataset.look("listing")
+    sets = [x.removesuffix("_chart") for x in names if x.endswith("_chart")]
+    return [x for each in (*sets, "reading") if (x := f"{each}_time") in names and x != name]
 
 
 def no_times(what: str, times: NDArray[Any], length: float) -> str:

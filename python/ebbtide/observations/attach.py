@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from ebbtide.observations.points import Points
 
 #: After a set's name, these name its inputs.
-PARTS = "time", "row", "column", "depth", "chart"
+PARTS = "time", "row", "column", "depth", "chart", "most"
 OBSERVED, SIGMA = "observed_", "sigma_"
 
 
@@ -34,6 +34,8 @@ def with_observations(
     depth: str | Literal[False] | None = None,
     good: Any = None,
     missing: Any = None,
+    most: int | None = None,
+    most_in_a_step: int | None = None,
 ) -> Any:
     """The inputs with a set of observations in place of any of that name, for `eb.Observations`.
 
@@ -47,6 +49,9 @@ def with_observations(
     or is `False` if none has them. `good` lists the flags of the values to keep, or is a dict of
     such lists by the flags' names, which may be any. `missing` lists the numbers that stand for a
     gap, or is such a dict too.
+
+    `most` leaves room for so many points, of which `most_in_a_step` may fall in one step. Their
+    times and number then shape no program, so one that is traced serves every window.
     """
     import xarray
 
@@ -83,13 +88,16 @@ def with_observations(
         )
     kept, at = kept[is_inside], at[:, is_inside]
 
+    room = _room(name, len(kept), most, most_in_a_step)
     lists = {key: z for key, z in points.places.items() if key in PARTS}
     lists |= {OBSERVED + key: z for key, z in points.values.items()}
     lists |= {SIGMA + key: z for key, z in points.sigmas.items()}
     lists = {key: z[kept] for key, z in lists.items()} | {"row": at[0], "column": at[1]}
     dims = f"{name}_batch", f"{name}_point"
-    new = xarray.Dataset({f"{name}_{key}": (dims, _in_rows(z)) for key, z in lists.items()})
+    new = xarray.Dataset({f"{name}_{key}": (dims, _in_rows(z, room)) for key, z in lists.items()})
     new[f"{name}_chart"] = f"{name}_landmark", landmarks(chart)
+    if most is not None:
+        new[f"{name}_most"] = min(most_in_a_step or most, most)
     old = {x for x in dataset.names if x.startswith((f"{name}_{OBSERVED}", f"{name}_{SIGMA}"))}
     old |= {f"{name}_{part}" for part in PARTS} & {*dataset.names}
     if old and f"{name}_chart" not in old:
@@ -122,8 +130,19 @@ def _with_values(points: "Points") -> NDArray[np.intp]:
     return np.flatnonzero(has_value)
 
 
-def _in_rows(values: NDArray[Any]) -> NDArray[Any]:
-    """NaN fills the last, and the only one of an empty set."""
-    width = math.isqrt(len(values)) + 1
-    spare = -len(values) % width if len(values) else 1
+def _room(name: str, count: int, most: int | None, most_in_a_step: int | None) -> int:
+    for word, x in ("most", most), ("most_in_a_step", most_in_a_step):
+        if x is not None and not (isinstance(x, int | np.integer) and x > 0):
+            raise InputError(f"`{word}` is {x!r}, but must be an integer, 1 or more")
+    if most is None and most_in_a_step:
+        raise InputError("`most_in_a_step` needs `most`, for the whole set")
+    if most is not None and count > most:
+        raise InputError(f"`{name}` has {count} points, but `most` is {most}")
+    return count if most is None else most
+
+
+def _in_rows(values: NDArray[Any], room: int) -> NDArray[Any]:
+    """NaN fills the rest. An empty set has one row."""
+    width = math.isqrt(room) + 1
+    spare = max(1, -(-room // width)) * width - len(values)
     return np.append(values, np.full(spare, np.nan)).reshape(-1, width)

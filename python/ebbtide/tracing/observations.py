@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.windows import NEVER, ROUNDING, check_start
+from ebbtide.gauges.windows import NEVER, ROUNDING, check_start, other_times
 from ebbtide.observations.attach import OBSERVED, SIGMA
 from ebbtide.observations.placing import landmarks
 from ebbtide.tracing.array import Array, asarray, refuse, zeros
@@ -26,10 +26,11 @@ DEEPEST = 9999
 
 class Schedule(NamedTuple):
     shaped_by: list[str]
-    #: For each step that has points: its number, its first point, and their count.
-    steps: NDArray[Any]
-    firsts: NDArray[Any]
-    counts: NDArray[Any]
+    #: For each step that has points: its number, its first point, and their count. A set that has
+    #: a `most` leaves those to the job.
+    steps: NDArray[Any] | None
+    firsts: NDArray[Any] | None
+    counts: NDArray[Any] | None
     #: The least and the greatest count of each group of steps.
     sizes: list[tuple[int, int]]
     #: The rows and columns of the cells that are copies, in order, and those of their originals.
@@ -59,15 +60,47 @@ class Observations:
         for input in schedule.shaped_by:
             native_input(inputs[input]).shape_program()
         self._grid, self._inputs, self._name, self._sizes = grid, inputs, name, schedule.sizes
-        self._steps, self._firsts, self._counts = map(asarray, schedule[1:4])
+        #: The same as in a `Schedule`. With no `_steps`, every step has its first and its count.
+        self._steps: Any = None
+        if schedule.steps is None:
+            self._firsts, self._counts = self._share_out(float(dt), steps)
+        else:
+            self._steps, self._firsts, self._counts = map(asarray, schedule[1:4])
         self._dt, self._copies, self._originals = float(dt), schedule.copies, schedule.originals
         wet = grid.read(inputs[mask])
         self._wet = np.where((wet.reshape(wet.shape[-2:]) if wet.ndim > 2 else wet) > 0, 1.0, 0.0)
 
+    def _share_out(self, dt: float, steps: int) -> tuple[Any, Any]:
+        """Each step's first point and count, as the job finds them."""
+        name, inputs, most = self._name, self._inputs, self._sizes[0][1]
+        times, ends = inputs[f"{name}_time"][...].ravel(), _ends(dt, steps)
+        is_sorted = ((times[1:] >= times[:-1]) | np.isnan(times[1:])).all()
+        check(is_sorted, f"`{name}_time` is no longer in order: add the observations again")
+        edges: Any = np.searchsorted(times, ends, "right")
+        counts = edges[1:] - edges[:-1]
+        check(
+            (counts <= most).all(),
+            f"a step has over {most} points of `{name}`: raise `most_in_a_step`",
+        )
+        has_later, has_earlier = edges[0] < np.isfinite(times).sum(), edges[-1] > 0
+        for other in other_times(TRACING.get(), f"{name}_time"):
+            has_later = has_later | (inputs[other][...] > 0).any()
+            has_earlier = has_earlier | (inputs[other][...] <= steps * dt).any()
+        check(
+            np.isnan(times[0]) | (has_later & has_earlier),
+            f"no point of `{name}` falls within the run: check `start`, and the zone",
+        )
+        return edges[:-1], counts
+
     def when_due(self, n: Array, compare: Callable[["Points"], object]) -> None:
         """Calls `compare(points)` on every rank, if step `n` has any."""
-        at: Any = np.minimum(np.searchsorted(self._steps, n), len(self._steps) - 1)
-        first, count = self._firsts[at], np.where(self._steps[at] == n, self._counts[at], 0)
+        at: Any
+        if self._steps is None:
+            at = np.clip(asarray(n).astype(int), 0, len(self._counts) - 1)
+            first, count = self._firsts[at], np.where(at == n, self._counts[at], 0)
+        else:
+            at = np.minimum(np.searchsorted(self._steps, n), len(self._steps) - 1)
+            first, count = self._firsts[at], np.where(self._steps[at] == n, self._counts[at], 0)
 
         def branch(size: int) -> None:
             compare(Points(self, n, first, count, size))
@@ -255,13 +288,17 @@ def _schedule(dataset: WatchedDataset, name: str, mask: str, dt: float, steps: i
         raise InputError(
             f"the observations `{name}` were placed on another map than `{mask}`: add them again"
         )
+    copies = np.argwhere(chart.is_copy)
+    of_copies, seam = [mask] if len(copies) else [], (copies, chart.original(copies))
+    if f"{name}_most" in dataset:
+        most = int(dataset[f"{name}_most"])
+        shaped_by = [*chart.names, f"{name}_chart", f"{name}_most", *of_copies]
+        return Schedule(shaped_by, None, None, None, _sizes(np.arange(1, most + 1)), *seam)
     times = dataset[f"{name}_time"].ravel()
     if not ((times[1:] >= times[:-1]) | np.isnan(times[1:])).all():
         raise InputError(f"`{name}_time` is no longer in order: add the observations again")
-    shaped_by = [*chart.names, f"{name}_chart", f"{name}_time"]
-    copies = np.argwhere(chart.is_copy)
-    shaped_by += [mask] if len(copies) else []
-    edges = np.searchsorted(times, dt * (np.arange(steps + 1) + ROUNDING), "right")
+    shaped_by = [*chart.names, f"{name}_chart", f"{name}_time", *of_copies]
+    edges = np.searchsorted(times, _ends(dt, steps), "right")
     firsts, counts, total = edges[:-1], np.diff(edges), np.isfinite(times).sum()
     if total and (edges[0] == total or not edges[-1]):
         what, are_early = f"point of `{name}`", bool(edges[0])
@@ -270,8 +307,16 @@ def _schedule(dataset: WatchedDataset, name: str, mask: str, dt: float, steps: i
     firsts, counts = firsts[due], counts[due]
     if not due.size:
         due, firsts, counts = np.array([NEVER]), np.array([0]), np.array([1])
-    sizes, left = [], counts
-    while left.size:
-        sizes.append((int(left.max()) // PADDING + 1, int(left.max())))
-        left = left[left < sizes[-1][0]]
-    return Schedule(shaped_by, due, firsts, counts, sizes, copies, chart.original(copies))
+    return Schedule(shaped_by, due, firsts, counts, _sizes(counts), *seam)
+
+
+def _ends(dt: float, steps: int) -> NDArray[np.float64]:
+    return dt * (np.arange(steps + 1) + ROUNDING)
+
+
+def _sizes(counts: NDArray[Any]) -> list[tuple[int, int]]:
+    sizes = []
+    while counts.size:
+        sizes.append((int(counts.max()) // PADDING + 1, int(counts.max())))
+        counts = counts[counts < sizes[-1][0]]
+    return sizes

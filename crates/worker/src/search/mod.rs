@@ -9,6 +9,7 @@ mod model;
 
 use super::{Calibration, Errand, Event, NodeLink, Order};
 use cluster::Cluster;
+use ebbtide_calibration::vector::add_up;
 use ebbtide_calibration::{End, Failure, Point, Request, Search, Step};
 use ebbtide_protocol::{CALIBRATION, Error, Iterate, Origin, Result, Saved, stored};
 use ebbtide_runtime::{Outcome, Tensor};
@@ -81,15 +82,16 @@ fn descend(
     link: &NodeLink,
 ) -> Result<(Point, Vec<f64>, End)> {
     loop {
-        let unasked = &mut models[log.sum.problems..];
+        let unasked = &mut models[log.sum.vectors.len()..];
         match search.advance().map_err(|Failure(why)| log.failures[&why].clone())? {
             Step::Ask { values, comparison } => {
                 let answers = unasked.iter_mut().map(|model| model.gradient(&values, comparison));
                 let outcome = log.add_up(answers, free)?;
-                let Sum { misfit, vector, origin, is_new, .. } = take(&mut log.sum);
+                let Sum { misfits, vectors, origin, is_new, .. } = take(&mut log.sum);
                 log.computed += usize::from(is_new);
                 log.origins.push(origin.filter(|_| outcome.is_ok()));
-                search.tell(outcome.map(|()| (misfit, &vector[..])));
+                let (misfit, vector) = (add_up(&misfits), add_up(&vectors));
+                search.tell(outcome.map(|()| (misfit[0], &vector[..])));
             }
             Step::Multiply { values, direction } => {
                 for model in unasked {
@@ -98,8 +100,8 @@ fn descend(
                         None => break,
                     }
                 }
-                let Sum { problems, vector, .. } = take(&mut log.sum);
-                search.tell_product((problems == models.len()).then_some(&vector));
+                let Sum { vectors, .. } = take(&mut log.sum);
+                search.tell_product((vectors.len() == models.len()).then_some(&add_up(&vectors)));
                 log.products += 1;
             }
             Step::Reached { point, .. } => {
@@ -120,9 +122,8 @@ fn descend(
 /// What the first problems have answered to the open question.
 #[derive(Default, Serialize, Deserialize)]
 struct Sum {
-    problems: usize,
-    misfit: f64,
-    vector: Vec<f64>,
+    misfits: Vec<[f64; 1]>,
+    vectors: Vec<Vec<f64>>,
     origin: Option<Origin>,
     is_new: bool,
     /// Of the runs towards the next problem's product.
@@ -131,13 +132,8 @@ struct Sum {
 
 impl Sum {
     fn add(&mut self, misfit: f64, vector: Vec<f64>) {
-        if self.problems == 0 {
-            (self.misfit, self.vector) = (misfit, vector);
-        } else {
-            self.misfit += misfit;
-            self.vector.iter_mut().zip(vector).for_each(|(sum, term)| *sum += term);
-        }
-        self.problems += 1;
+        self.misfits.push([misfit]);
+        self.vectors.push(vector);
         self.outputs.clear();
     }
 }

@@ -13,6 +13,8 @@ pub enum Command {
     Gradient {
         #[command(flatten)]
         job: JobArgs,
+        #[command(flatten)]
+        members: Members,
         /// Where to save the result: .npz, .nc or .zarr
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -217,6 +219,16 @@ pub struct Model {
     pub reading: Reading,
 }
 
+// The rest of an ensemble, or of a list of windows.
+#[derive(Args)]
+pub struct Members {
+    /// The inputs of further members or windows, whose misfits are added to the first's
+    pub others: Vec<PathBuf>,
+    /// The inputs of --wrt that each member has for itself [default: all are shared]
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "others")]
+    pub own: Vec<String>,
+}
+
 // How to read a file of inputs.
 #[derive(Args, Clone, Default)]
 pub struct Reading {
@@ -256,6 +268,9 @@ impl Command {
 
     /// Jobs are listed under the name of their inputs' file, unless they are given another.
     pub fn with_inputs_named(mut self) -> Self {
+        if matches!(&self, Self::Gradient { members, .. } if !members.others.is_empty()) {
+            return self;
+        }
         if let Self::Gradient { job, .. }
         | Self::Forward { job, .. }
         | Self::Check { job }

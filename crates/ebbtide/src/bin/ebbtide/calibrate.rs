@@ -1,18 +1,20 @@
 //! `ebbtide calibrate`. Python reads the settings' fields and keeps the logbook, so it drives the search,
-//! or hands it to the cluster.
+//! or hands it to the cluster. It also matches the maps of several members.
 
-use crate::arguments::JobArgs;
+use crate::arguments::{JobArgs, Members};
 use crate::output::{Destination, print};
 use crate::{python, run};
 use ebbtide::{Error, Result};
 use serde_json::{Value, json};
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Calibration {
     #[command(flatten)]
     pub job: JobArgs,
+    #[command(flatten)]
+    pub members: Members,
     /// Where to save the calibrated inputs and the history: .npz, .nc or .zarr
     #[arg(long, value_name = "FILE", required_unless_present = "detach")]
     pub out: Option<PathBuf>,
@@ -83,6 +85,19 @@ pub fn run(calibration @ Calibration { job, out, .. }: &Calibration) -> Result<(
     print_answer(job.asking.json, &answer)
 }
 
+/// `ebbtide gradient`, for several members.
+pub fn gradient_of(job: &JobArgs, members: &Members, out: &Path) -> Result<()> {
+    Destination::new(out, Some(&job.model.inputs))?;
+    run::require_ranks(&job.model)?;
+    if job.model.no_compare || job.model.compare_forward {
+        let why =
+            "several members are compared as their program says: give one from `ebbtide trace`";
+        return Err(Error::Input(why.into()));
+    }
+    let keywords = keywords_of_job(job, members, Some(out));
+    print_answer(job.asking.json, &python::run("members", &[keywords.to_string().as_ref()], &[])?)
+}
+
 /// Prints the summary or the figures that Python has given.
 pub fn print_answer(json: bool, answer: &[u8]) -> Result<()> {
     let (summary, figures): (String, _) = serde_json::from_slice(answer)
@@ -92,31 +107,39 @@ pub fn print_answer(json: bool, answer: &[u8]) -> Result<()> {
 
 /// Those of Python's `calibrate`, as JSON. That has no infinity, and a path need not be text, so
 /// floats go as text and paths as bytes.
-fn keywords(Calibration { job, out, settings, course, .. }: &Calibration) -> Value {
+fn keywords(Calibration { job, members, out, settings, course, .. }: &Calibration) -> Value {
+    let mut all = keywords_of_job(job, members, out.as_deref());
+    all["settings"] = json!(settings);
+    all["plain"]["iterations"] = json!(course.iterations);
+    all["plain"]["method"] = json!(course.method);
+    all["plain"]["modes"] = json!(course.modes);
+    all["floats"]["tolerance"] = json!(course.tolerance.map(|x| x.to_string()));
+    all["paths"]["logbook"] = json!(course.logbook.as_deref().map(bytes));
+    all
+}
+
+fn keywords_of_job(job: &JobArgs, members: &Members, out: Option<&Path>) -> Value {
     let JobArgs { model, options, asking } = job;
-    let float = |x: Option<f64>| x.map(|x| x.to_string());
-    let bytes = |path: &PathBuf| path.as_os_str().as_bytes().to_vec();
+    let inputs = [&model.inputs].into_iter().chain(&members.others);
     json!({
+        "inputs": Vec::from_iter(inputs.map(|path| bytes(path))),
         "options": options,
-        "settings": settings,
+        "settings": {},
         "plain": {
             "model": model.model,
             "ranks": model.ranks,
             "plain_ranks": model.plain_ranks,
-            "iterations": course.iterations,
-            "method": course.method,
-            "modes": course.modes,
+            "own": members.own,
         },
-        "floats": {
-            "max_recompute": float(options.max_recompute),
-            "tolerance": float(course.tolerance),
-        },
+        "floats": { "max_recompute": options.max_recompute.map(|x| x.to_string()) },
         "paths": {
-            "inputs": bytes(&model.inputs),
-            "out": out.as_ref().map(bytes),
-            "cluster": asking.cluster.as_ref().map(bytes),
-            "dir": asking.dir.as_ref().map(bytes),
-            "logbook": course.logbook.as_ref().map(bytes),
+            "out": out.map(bytes),
+            "cluster": asking.cluster.as_deref().map(bytes),
+            "dir": asking.dir.as_deref().map(bytes),
         },
     })
+}
+
+fn bytes(path: &Path) -> &[u8] {
+    path.as_os_str().as_bytes()
 }

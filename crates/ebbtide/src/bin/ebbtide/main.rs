@@ -55,7 +55,10 @@ fn dispatch(command: Command) -> Result<()> {
     let valid_range = command.reading().cloned().unwrap_or_default().valid_range;
     python::tell_every_task(&overwrites::check(&command)?, valid_range);
     match command {
-        Command::Gradient { job, out } => run::gradient(&job, &out),
+        Command::Gradient { job, members, out } if members.others.is_empty() => {
+            run::gradient(&job, &out)
+        }
+        Command::Gradient { job, members, out } => calibrate::gradient_of(&job, &members, &out),
         Command::Forward { job, out } => run::forward(&job, &out),
         Command::Product(product) => product.run(),
         Command::Calibrate(calibration) => calibrate::run(&calibration),

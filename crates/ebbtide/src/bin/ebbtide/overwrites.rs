@@ -8,12 +8,17 @@ use std::path::{Path, PathBuf};
 /// Refuses a command whose arguments clash, and otherwise gives the files that it will write.
 pub fn check(command: &Command) -> Result<Vec<PathBuf>> {
     let (sources, outputs) = match command {
-        Command::Gradient { job, out } | Command::Forward { job, out } => (of_job(job), vec![out]),
+        Command::Gradient { job, members, out } => {
+            ([of_job(job), members.others.clone()].concat(), vec![out])
+        }
+        Command::Forward { job, out } => (of_job(job), vec![out]),
         Command::Product(it) => {
             let crate::products::Arguments { job, vector, out } = it.arguments();
             ([of_job(job), vec![vector.clone()]].concat(), vec![out])
         }
-        Command::Calibrate(it) => (of_job(&it.job), it.out.iter().collect()),
+        Command::Calibrate(it) => {
+            ([of_job(&it.job), it.members.others.clone()].concat(), it.out.iter().collect())
+        }
         Command::Profile(it) => (of_job(&it.job), it.out.iter().chain(&it.trace).collect()),
         Command::Trace { model, out } => (of_model(model), vec![out]),
         Command::Gauges(it) => (it.sources(), vec![&it.out]),

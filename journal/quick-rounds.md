@@ -1,0 +1,51 @@
+# A calibration's set-up, and its time between gradients
+
+## The problem
+
+With smoothing and bounds that are met, the search took longer than a gradient on a cluster.
+`bench/setup/search.py` has the main job's map, with 2.6 million free values and no model. On six cores of
+a crowded machine it took 256 s to set up, and then 40 s between gradients in the median, and 67 s at
+worst. The aims were 10 s and 2 s.
+
+The set-up smoothed 3,844 probes for each of three fields, one probe to a thread. Each round ran 60
+turns of the search for the bounds' forces, and a turn is two smoothings and some thirty passes over
+the vectors, all on one core.
+
+## What was tried
+
+All figures are single runs on eight cores of a shared EPYC at a load of 30 to 40, where one program's
+set-up took from 12 to 26 s.
+
+| Change | Set-up | Between gradients |
+|---|---|---|
+| Before, on six cores | 256 s | 37 to 67 s |
+| Fields on one map share their gain. Sixteen probes lie side by side in each cell, and runs go to all cores. Eight runs of one field are solved abreast, and every pass over a vector is parallel. | 12.4 s | 9 to 20 s |
+| The turns keep their vectors, fields are smoothed in place and side by side, and runs of like length go together. | 11.7 s | 7 to 9 s |
+| Ten turns in place of 60 | | See docs/calibration.md |
+
+The second row has the bits of the first. The third adds up long products in fixed pieces, which moved
+the cost after four iterations in its 16th digit.
+
+I had expected the remembered steps to take most of a turn, since they are 840 MB of reading. They
+took about 5%. Smoothing takes most, and its sweeps along y wait for memory, since each cell is in
+another page.
+
+## How many turns
+
+The forces never met their tolerance in 60 turns on so large a field, and they carry over from step to
+step anyway. This is one field of 870,000 values after 30 iterations, on two cores:
+
+| Turns | Cost | Values on a bound | Median between gradients |
+|---|---|---|---|
+| 60 | 3036.1 | 524 | 8.7 s |
+| 20 | 3036.7 | 498 | 3.5 s |
+| **10** | 3035.1 | 616 | 1.9 s |
+
+The costs are alike, so a field of over 840,000 values now gets ten. Up to 140,000 nothing has changed.
+That is one problem, and I did not follow any of the three to convergence.
+
+## Not built
+
+- **A working set of the cells near their bounds.** It would leave only the smoothings in a turn, but the
+  first steps may pass the bounds anywhere, and then the set is the whole field.
+- **Probes in single precision.** They would halve the set-up's traffic, and change every gain.
