@@ -22,7 +22,7 @@ pub struct Course {
     layouts: FxHashMap<DivisionId, Weak<Layout>>,
     /// The step of a loop that is being queued.
     step: Option<u64>,
-    has_turned: bool,
+    pub has_turned: bool,
     /// These two are of the round that is open.
     effort: Effort,
     timer: Arc<AtomicU64>,

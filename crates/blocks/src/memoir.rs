@@ -17,6 +17,7 @@ pub struct Memoir {
     span: Margin,
     deepest: Vec<(usize, Margin)>,
     latest_step: u64,
+    has_turned: bool,
     log: History,
 }
 
@@ -50,6 +51,7 @@ impl Block {
             span: team.span,
             deepest: team.deepest.clone().into_iter().collect(),
             latest_step: team.latest_step,
+            has_turned: team.course.has_turned,
             log,
         };
         Some(DraftMemoir(memoir, doubts))
@@ -58,10 +60,10 @@ impl Block {
     /// Comes before any step, once the log has the memoir's notes. The `heirs` have only those, and
     /// none of its halos. All blocks must call this alike.
     pub fn inherit(&mut self, memoir: Memoir, heirs: &[usize]) -> Result<(), Fault> {
-        let Memoir { digest, itinerary, span, deepest, latest_step, log } = memoir;
+        let Memoir { digest, itinerary, span, deepest, latest_step, has_turned, log } = memoir;
         let team = self.team.as_mut().expect("only one of several has a memoir");
         team.digest = FxBuildHasher.hash_one((team.digest, digest, heirs));
-        team.course.itinerary = itinerary;
+        (team.course.itinerary, team.course.has_turned) = (itinerary, has_turned);
         (team.span, team.latest_step) = (span, latest_step);
         team.deepest = FxHashMap::from_iter(deepest);
         team.kept.as_mut().expect("it has a log").inherit(log, heirs)
