@@ -86,6 +86,7 @@ impl Timeline {
         plans: &[PhasePlan],
     ) -> Result<bool, Stop> {
         let (places, mut testament) = (self.places(from, plans), estate.testament(from));
+        places.iter().for_each(|&place| self.shelf.expect_label(place));
         let slot = |(phase, position): Place| plans[phase].offset + position;
         let has = |&place: &Place| {
             let Some(newest) = testament.as_ref().map(|it| it.memoir.newest()) else {

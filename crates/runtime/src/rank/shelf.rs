@@ -22,6 +22,7 @@ use std::sync::Arc;
 use twox_hash::XxHash3_64;
 
 const VERSION: u64 = 1;
+const USUAL_LABEL_BYTES: u64 = 16 << 10;
 const GROUPS: usize = u64::BITS as usize;
 
 /// The length of the contents, their checksum, and that of the elements.
@@ -167,6 +168,12 @@ impl Shelf {
     pub fn abandon(&mut self) {
         self.pause();
         self.overflows.clear();
+    }
+
+    /// Says that a slot's label will soon be read.
+    pub fn expect_label(&self, (phase, position): (usize, u64)) {
+        let start = self.slot(phase, position).start;
+        self.allotment.iter().for_each(|it| it.volume.expect(start, USUAL_LABEL_BYTES));
     }
 
     pub fn sealed(&self, (phase, position): (usize, u64)) -> io::Result<Sealed> {

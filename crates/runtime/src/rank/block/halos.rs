@@ -12,14 +12,19 @@ use twox_hash::XxHash3_64;
 const LEAST_BYTES_PER_S: f64 = 100e6;
 /// So that one slow write is not taken for a slow disk.
 const GRACE: Duration = Duration::from_secs(2);
-/// The volume begins with a checksum, and the place of the root that a later epoch starts from.
-const HEAD_BYTES: usize = 64;
+/// The volume begins with a checksum, and the places that a later epoch starts from.
+const HEAD_BYTES: u64 = 64;
+/// Notes and samples follow, as far as they fit in this part of the snapshots' room. An heir needs them
+/// all at once, and among the halos each would take a read of its own.
+const FRONT_PART: u64 = 256;
 
 pub struct KeptHalos {
     allotment: Option<Allotment>,
     /// The same volume on the terms of snapshots, and the last part of it, which halos leave free.
     reserve: Option<Allotment>,
     reserved_bytes: u64,
+    /// Where the halos begin.
+    front: u64,
     /// It seeds the head's checksum, so that no other block, plan or build has a root here.
     identity: u64,
     written: Mutex<Written>,
@@ -28,6 +33,7 @@ pub struct KeptHalos {
 
 #[derive(Default)]
 struct Written {
+    notes_end: u64,
     end: u64,
     /// How long the disk has taken.
     spent: Duration,
@@ -36,10 +42,6 @@ struct Written {
 }
 
 impl Written {
-    fn up_to(end: u64) -> Self {
-        Self { end, ..Self::default() }
-    }
-
     fn is_quick(&self) -> bool {
         self.spent <= GRACE + Duration::from_secs_f64(self.end as f64 / LEAST_BYTES_PER_S)
     }
@@ -69,26 +71,34 @@ impl KeptHalos {
         // A copy is packed, and has no halo and no room for cuts to slide.
         let reserved_bytes =
             shelf_bytes.min(allotment.as_ref().map_or(0, Allotment::most_bytes)) / 4;
-        let (written, notes) = Default::default();
-        let this = Self { allotment, reserve, reserved_bytes, identity, written, notes };
-        let end = this.root().map_or(HEAD_BYTES as u64, |root| root.offset + root.len as u64);
-        *this.written.lock() = Written::up_to(end);
+        let (front, (written, notes)) = (HEAD_BYTES + shelf_bytes / FRONT_PART, Default::default());
+        let this = Self { allotment, reserve, reserved_bytes, front, identity, written, notes };
+        let (notes_end, end) = match this.head() {
+            Some((Some(root), notes_end)) => (notes_end, root.offset + root.len as u64),
+            _ => (HEAD_BYTES, front),
+        };
+        this.expect(0, notes_end);
+        *this.written.lock() = Written { notes_end, end, ..Written::default() };
         this
     }
 
     /// All that it names was written before it.
     pub fn root(&self) -> Option<Extent> {
-        let mut head = [0; HEAD_BYTES];
+        self.head()?.0
+    }
+
+    fn head(&self) -> Option<(Option<Extent>, u64)> {
+        let mut head = [0; HEAD_BYTES as usize];
         Disk::read(self, 0, &mut head).ok()?;
         let (checksum, rest) = head.split_first_chunk()?;
-        (*checksum == self.checksum(rest)).then(|| postcard::from_bytes(rest).ok())??
+        (*checksum == self.checksum(rest)).then(|| postcard::from_bytes(rest).ok())?
     }
 
     /// This takes no new room, and so is written even to a full disk.
     pub fn set_root(&self, root: Option<Extent>) {
-        let mut head = [0; HEAD_BYTES];
+        let mut head = [0; HEAD_BYTES as usize];
         let (checksum, rest) = head.split_first_chunk_mut().expect("it is longer");
-        postcard::to_slice(&root, rest).expect("it has room");
+        postcard::to_slice(&(root, self.written.lock().notes_end), rest).expect("it has room");
         *checksum = self.checksum(rest);
         let is_wanted =
             |it: &&Allotment| !it.has_given_way() && (root.is_some() || self.root().is_some());
@@ -102,7 +112,8 @@ impl KeptHalos {
     /// It writes over what is there, since freeing that would take time.
     pub fn start_afresh(&self) {
         self.set_root(None);
-        *self.written.lock() = Written::up_to(HEAD_BYTES as u64);
+        *self.written.lock() =
+            Written { notes_end: HEAD_BYTES, end: self.front, ..Written::default() };
     }
 
     pub fn notes(&self) -> MutexGuard<'_, Index<Vec<u8>>> {
@@ -128,6 +139,22 @@ impl KeptHalos {
         self.expect(extent.offset, extent.len as u64);
     }
 
+    fn append_to(&self, is_note: bool, bytes: &[u8]) -> io::Result<u64> {
+        let (written, len) = (&mut *self.written.lock(), bytes.len() as u64);
+        let fits = written.end + len <= self.most_bytes() - self.reserved_bytes;
+        let is_open = fits && written.is_quick() && !written.has_failed;
+        let (allotment, at) = (self.allotment.as_ref().filter(|_| is_open), written.notes_end);
+        let offset = match allotment.filter(|_| is_note && at + len <= self.front) {
+            Some(allotment) => {
+                written.notes_end += len;
+                allotment.write(at, bytes).map(|()| at)
+            }
+            None => written.append(allotment, bytes),
+        };
+        written.has_failed = offset.is_err();
+        offset
+    }
+
     pub fn give_way(&self) {
         self.reserve.iter().chain(&self.allotment).for_each(Allotment::give_way);
     }
@@ -135,7 +162,7 @@ impl KeptHalos {
 
 impl Keep for KeptHalos {
     fn write(&self, bytes: &[u8]) -> Option<u64> {
-        self.append(bytes).ok()
+        self.append_to(false, bytes).ok()
     }
 
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -157,12 +184,7 @@ impl Keep for KeptHalos {
 
 impl Disk for KeptHalos {
     fn append(&self, bytes: &[u8]) -> io::Result<u64> {
-        let written = &mut *self.written.lock();
-        let fits = written.end + bytes.len() as u64 <= self.most_bytes() - self.reserved_bytes;
-        let is_open = fits && written.is_quick() && !written.has_failed;
-        let offset = written.append(self.allotment.as_ref().filter(|_| is_open), bytes);
-        written.has_failed = offset.is_err();
-        offset
+        self.append_to(true, bytes)
     }
 
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
