@@ -45,6 +45,12 @@ grouped again.
 - gfortran lets a namelist's values run on from `a(2, 1)` along the *last* dimension. Compilers differ,
   so only an array of one dimension may run on.
 
+## The comparison with gfortran
+
+A driver that calls the hooks would need the types of all that they touch. Printing the tracer's syntax tree again would share its reader's mistakes. So the user's own text
+gets a list-directed READ or WRITE at each hook's line, which needs no types, and a traced run on one rank records the values to give and to expect. Omitted routines run too, and
+could replace the outputs of the user's real runs. So Landlock keeps the program within a temporary folder, and without it there is no comparison.
+
 ## Results
 
 Each is against gfortran 12. The public codes were only tried, and are not in the tests.
@@ -74,8 +80,8 @@ compiled. Why is not known. No port by hand was timed.
 - CloverLeaf's forward run needs a profile. Its upwind subscripts and its halos' assemblies are suspects.
 - Tracing is serial, and each rank takes its step four or five times to find the state. Ranks could run
   on threads if hooks were called later, and could start from the state that an earlier rank found.
-- `ebbtide check` does not yet build the source with gfortran. Hooks and messages would need a driver.
-- NetCDF and binary reads, wildcards in receives, `mpi_f08`, procedure pointers, and sums into traced
+- `ebbtide check` builds only whole programs. A library's routines would need a driver.
+- Binary reads, wildcards in receives, `mpi_f08`, procedure pointers, and sums into traced
   places, which are unrolled.
 - A long loop that carries something, such as a sub-cycle, is unrolled. It could use `while_loop`.
 - Each library call runs DATA again, which takes seconds for GSW's atlas of 8 MB.

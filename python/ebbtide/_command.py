@@ -26,6 +26,7 @@ from ebbtide.files.sparing import (
     save_picture,
 )
 from ebbtide.files.streams import Stream
+from ebbtide.gfortran import compare
 from ebbtide.linearization import arranged_input, arranged_weights, flat
 from ebbtide.program import load, traced
 from ebbtide.results import fetched
@@ -108,6 +109,11 @@ def gauges(arguments: str) -> bytes:
     return run(as_inputs(options.pop("inputs")), **options).encode()
 
 
+def gfortran(model: str, inputs: str, cluster: str, dir: str) -> bytes:
+    places = {"cluster": cluster or None, "dir": dir or None}
+    return compare(model, as_inputs(inputs), progress=False, **places).encode()
+
+
 def demo_inputs(out: str, size: str = "") -> None:
     from ebbtide.models.coastal_inputs import Case, make_inputs
 
@@ -150,7 +156,7 @@ def main() -> int:
     """Standard output carries the task's answer, or why it failed."""
     tasks: dict[str, Callable[..., bytes | None]]
     tasks = {"trace": trace, "save": save, "demo-inputs": demo_inputs, "demo-maps": demo_maps}
-    tasks |= {"gauges": gauges, "arrange": arrange}
+    tasks |= {"gauges": gauges, "arrange": arrange, "gfortran": gfortran}
     tasks["calibrate"] = lambda keywords: calibrate(keywords, as_inputs)
     tasks["members"] = lambda keywords: members(keywords, as_inputs)
     tasks["check-place"] = lambda out: check_place_of_result(Path(out))

@@ -1,9 +1,11 @@
 """Checking a gradient, and seeing how it is computed."""
 
+from functools import partial
 from typing import Unpack
 
 from ebbtide import _native
 from ebbtide.files import Dataset, Source
+from ebbtide.gfortran import compare
 from ebbtide.program import Model
 from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
 from ebbtide.summaries import Report
@@ -34,7 +36,8 @@ def check_gradient(
         one_rank = str(error)
     with connected(cluster, dir) as connection:
         client, watch = connection._client, watcher(progress)
-        return Report(*_native.check_gradient(client, job, one_rank, parsed, watch))
+        built = partial(compare, model, inputs, cluster=connection, progress=progress)
+        return Report(*_native.check_gradient(client, job, one_rank, parsed, watch, built))
 
 
 def inspect(

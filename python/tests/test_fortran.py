@@ -1,8 +1,11 @@
 """Fortran from Python. The language itself is compared with gfortran in crates/fortran."""
 
+import shutil
+
 import numpy as np
 import pytest
 import tank
+import xarray as xr
 
 import ebbtide as eb
 
@@ -206,3 +209,113 @@ def test_hooks_force_and_watch_each_step(tmp_path):
     assert (result.misfit, result.gradient["rain"].values.tolist()) == (-108, [-16, -8, -4])
     with pytest.raises(eb.TraceError, match="only `forcing`"):
         eb.trace(lambda *given: model(*given, lambda v, n: v.__setitem__("h", 0)), inputs, ranks=1)
+
+
+POND = """\
+      real(8) :: h(2, 3), rain(2, 3), rate
+      logical :: wet(3)
+      read *, rate
+      h = rate
+      do 10 n = 1, 7
+         h = h * rate + rain
+         if (n > 5) goto 10
+         wet = h(1, :) > 1.5
+   10 continue
+      open (7, file='{}')
+      write (7, *) h
+      end
+"""
+
+
+def pond(folder, output="h.txt", **options):
+    (folder / "pond.f").write_text(POND.format(output))
+    (folder / "rate").write_text("0.5\n")
+    source = eb.Fortran(folder / "pond.f", line_length=500)
+
+    def model(comm, inputs):
+        def set_rate(variables):
+            variables["rate"] = variables["rate"] * inputs["x"]
+
+        def each(variables, n):
+            eb.add_misfit(variables["h(2, :)"] ** 2 * variables["wet"])
+
+        forcing = {"rain": lambda variables, n: inputs["rain"][n]}
+        hooks = {"at": {"pond.f:4": set_rate}, "forcing": forcing, "each": each}
+        source.run(comm, "pond.f:5", stdin="rate", period=2, peel=2, **hooks, **options)
+
+    return model, {"x": 0.9, "rain": np.linspace(0.5, 1.5, 42).reshape(7, 3, 2)}
+
+
+def checked(model, inputs):
+    return eb.check_gradient(model, inputs, wrt="x", ranks=1, interpret=True)
+
+
+@pytest.mark.skipif(not shutil.which("gfortran"), reason="gfortran is not on the PATH")
+def test_a_check_compares_a_program_with_its_build(tmp_path):
+    model, inputs = pond(tmp_path)
+    report = checked(model, inputs)
+    assert report.passed and report.gfortran["difference"] < 1e-14
+    # The build now has another source than the trace had.
+    (tmp_path / "pond.f").write_text(POND.replace("+ rain", "+ rain * 1.001"))
+    assert checked(model, inputs).verdict == "differs_from_gfortran"
+
+    (kept := tmp_path / "h.txt").write_text("a real run's")
+    for output, outcome in ("h.txt", "difference"), (kept, "skipped"):
+        report = checked(*pond(tmp_path, output, end=lambda variables: None))
+        assert report.passed and [*report.gfortran] == [outcome]
+        assert kept.read_text() == "a real run's"
+
+
+READER = """
+use netcdf
+integer :: file, dim, id, n, axes(nf90_max_var_dims), absent, beyond
+integer(2) :: packed(2)
+real(8), allocatable :: h(:, :)
+real(8) :: scale, row(4) = 0
+character(len=8) :: units
+call ok(nf90_open('in.nc', nf90_nowrite, file))
+call ok(nf90_inq_varid(file, 'h', id))
+call ok(nf90_inquire_variable(file, id, dimids=axes))
+call ok(nf90_inquire_dimension(file, axes(1), len=n))
+allocate (h(n, 3))
+call ok(nf90_get_var(file, id, h, start=[1, 1, 2]))
+call ok(nf90_get_var(file, id, row, [1, 3, 1], [2, 1, 1], stride=[3, 1, 1]))
+call ok(nf90_get_att(file, id, 'units', units))
+beyond = nf90_get_var(file, id, h, start=[2, 1, 1])
+call ok(nf90_inq_varid(file, 'packed', id))
+call ok(nf90_get_var(file, id, packed))
+call ok(nf90_get_att(file, id, 'scale_factor', scale))
+absent = nf90_inq_dimid(file, 'depth', dim)
+call ok(nf90_close(file))
+contains
+subroutine ok(status)
+  integer :: status
+  if (status /= nf90_noerr) then
+    print *, trim(nf90_strerror(status))
+    stop 1
+  end if
+end subroutine
+end
+"""
+
+
+def test_a_program_reads_netcdf_as_the_library_gives_it(tmp_path):
+    h, seen = np.arange(24.0).reshape(2, 3, 4), {}
+    data = xr.Dataset({"h": (("t", "y", "x"), h, {"units": "m"}), "packed": ("n", [1.5, np.nan])})
+    encoding = {"packed": {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -9}}
+    data.to_netcdf(tmp_path / "in.nc", encoding=encoding)
+    (tmp_path / "reader.f90").write_text(READER)
+    expected = {"h": h[1].tolist(), "row": [8, 11, 0, 0], "units": "m", "packed": [3, -9]}
+    expected |= {"scale": 0.5, "absent == nf90_ebaddim": True, "beyond == nf90_eedge": True}
+
+    def model(comm, inputs):
+        def look(variables):
+            seen.update({name: np.asarray(variables[name]).tolist() for name in expected})
+
+        eb.Fortran(tmp_path / "reader.f90").run(comm, end=look)
+
+    eb.trace(model, {}, ranks=1)
+    assert seen == expected
+    (tmp_path / "in.nc").write_text("not NetCDF")
+    with pytest.raises(eb.TraceError, match=r"reader\.f90:8.*Unknown file format"):
+        eb.trace(model, {}, ranks=1)

@@ -16,4 +16,6 @@ mod read;
 mod run;
 
 pub use read::{Reading, Source};
-pub use run::{Call, Given, Hooks, Moment, Options, Program, Returned, Variables};
+pub use run::{
+    Call, Given, Header, Hooks, Moment, Netcdf, Options, Program, Returned, Variable, Variables,
+};

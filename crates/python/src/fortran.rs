@@ -7,7 +7,7 @@ use ebbtide_fortran::{self as fortran, Call, Given, Moment, Options, Program, Re
 use numpy::{PyArray1, PyArrayMethods};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyString, PyTuple};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -71,6 +71,27 @@ impl Export for Given {
     }
 }
 
+fn from_netcdf<T>(ask: impl FnOnce(Bound<PyModule>) -> PyResult<T>) -> Result<T, String> {
+    Python::attach(|py| ask(py.import("ebbtide.tracing.fortran_netcdf")?))
+        .map_err(|error| error.to_string())
+}
+
+fn netcdf_header(path: &Path) -> Result<fortran::Header, String> {
+    from_netcdf(|module| {
+        let (dimensions, variables, attributes): (_, Vec<(_, _, _, Bound<PyAny>)>, Bound<PyAny>) =
+            module.call_method1("header", (path,))?.extract()?;
+        let variables = variables.into_iter().map(|(name, xtype, dimensions, attributes)| {
+            Ok(fortran::Variable { name, xtype, dimensions, attributes: named(&attributes)? })
+        });
+        let variables = variables.collect::<PyResult<_>>()?;
+        Ok(fortran::Header { dimensions, variables, attributes: named(&attributes)? })
+    })
+}
+
+fn netcdf_values(path: &Path, name: &str, part: &[[usize; 3]]) -> Result<Given, String> {
+    from_netcdf(|module| given(&module.call_method1("values", (path, name, part))?))
+}
+
 fn options(from: &Bound<PyAny>) -> PyResult<Options> {
     let defaults = Options::default();
     Ok(Options {
@@ -85,6 +106,7 @@ fn options(from: &Bound<PyAny>) -> PyResult<Options> {
             .get_item("most_statements")?
             .extract::<Option<_>>()?
             .unwrap_or(defaults.most_statements),
+        netcdf: Some(fortran::Netcdf { header: netcdf_header, values: netcdf_values }),
         poll: || {
             Python::attach(|py| py.check_signals())
                 .unwrap_or_else(|error| ebbtide_model::Error::interrupt(error))
@@ -201,6 +223,14 @@ impl FortranVariables {
         attempt(py, || {
             self.0.get(expression).unwrap_or_else(|refusal| refuse(&refusal)).export(py)
         })?
+    }
+
+    fn shape(&self, variable: &str) -> PyResult<Vec<usize>> {
+        self.0.shape(variable).map_err(TraceError::new_err)
+    }
+
+    fn loop_lines(&self) -> PyResult<(String, String)> {
+        self.0.loop_lines().map(Into::into).map_err(TraceError::new_err)
     }
 
     fn set(&self, py: Python, variable: &str, value: Bound<PyAny>) -> PyResult<()> {

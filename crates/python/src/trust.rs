@@ -19,12 +19,18 @@ pub fn check_gradient(
     one_rank: OneRank,
     options: &Options,
     watcher: Watcher,
+    with_gfortran: Bound<PyAny>,
 ) -> PyResult<Report> {
     let one_rank = || match one_rank {
         OneRank::Traced(problem) => Ok(problem.get().0.clone()),
         OneRank::Failed(why) => Err(ebbtide::Error::Input(why)),
     };
-    Ok(report(&watcher.wait(py, |watch| client.0.check(&problem.0, one_rank, &options.0, watch))?))
+    let mut check =
+        watcher.wait(py, |watch| client.0.check(&problem.0, one_rank, &options.0, watch))?;
+    if ebbtide::check::Gfortran::applies_to(&problem.0) {
+        check = check.with_gfortran(&with_gfortran.call0()?.extract::<String>()?);
+    }
+    Ok(report(&check))
 }
 
 #[pyfunction]

@@ -11,7 +11,8 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.control import IS_IN_A_STEP, count_of
+from ebbtide.tracing.control import IS_IN_A_STEP, NOTES, count_of
+from ebbtide.tracing.fortran_probe import PROBE, RUNS_FORTRAN
 from ebbtide.tracing.positions import note_position
 
 File = str | os.PathLike[str]
@@ -53,8 +54,8 @@ class Fortran:
         if not self.paths or real not in (4, 8):
             raise InputError("`eb.Fortran` takes at least one file, and `real` must be 4 or 8")
         macros = [f"{name}={value}" for name, value in (defines or {}).items()]
-        flags = macros, includes, fixed, line_length, real == 8
-        self._source = _native.FortranSource(self.paths, flags)
+        self.flags = macros, includes, fixed, line_length, real == 8
+        self._source = _native.FortranSource(self.paths, self.flags)
 
     def __repr__(self) -> str:
         return f"<Fortran of {', '.join(path.name for path in self.paths)}>"
@@ -99,12 +100,19 @@ class Fortran:
         hooks |= {("before", ""): before, ("each", ""): each, ("after", ""): after}
         hooks["end", ""] = end
 
+        probe = PROBE.get() if comm.size == 1 else None
+
         def call(moment: str, variables: Any, which: str, step: Any) -> Any:
+            if probe and moment == "after":
+                probe.end_loop(variables)
             if (hook := hooks[moment, which]) is None:
                 return None
             token = IS_IN_A_STEP.set(step is not None)
             try:
-                value = hook(Variables(variables), *([] if step is None else [step]))
+                see = probe.watcher(moment, which, variables) if probe else None
+                value = hook(Variables(variables, see), *([] if step is None else [step]))
+                if probe and moment == "forcing":
+                    probe.force(which, value, variables, step)
             finally:
                 IS_IN_A_STEP.reset(token)
             return _given(value) if moment == "forcing" else None
@@ -121,6 +129,9 @@ class Fortran:
             "forcing": [*(forcing or {})],
             "runs_to_its_end": end is not None,
         }
+        NOTES.get()[RUNS_FORTRAN] = ""
+        if probe:
+            probe.begin(self, settings)
         return self._source.run(comm._comm, settings, call)
 
     def _settings(self, options: Options) -> dict[str, Any]:
@@ -181,15 +192,19 @@ class Library:
 class Variables:
     """What the source can see at a hook, by Fortran's own names and subscripts."""
 
-    def __init__(self, variables: Any) -> None:
-        self._variables = variables
+    def __init__(self, variables: Any, see: Callable[[str, bool], None] | None) -> None:
+        self._variables, self._see = variables, see
 
     def __getitem__(self, expression: str) -> Any:
         """It is plain if it is known while tracing. An array has Fortran's last dimension first."""
+        if self._see:
+            self._see(expression, False)
         return self._variables.get(expression)
 
     def __setitem__(self, variable: str, value: Any) -> None:
         self._variables.set(variable, _given(value))
+        if self._see:
+            self._see(variable, True)
 
 
 def _names(names: Sequence[str]) -> list[str]:

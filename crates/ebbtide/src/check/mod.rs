@@ -22,6 +22,7 @@ pub enum Verdict {
     Jump,
     Inconclusive,
     DependsOnRanks,
+    DiffersFromGfortran,
     Wrong,
 }
 
@@ -34,6 +35,43 @@ pub struct Check {
     /// For each input, a sweep along one random direction.
     pub inputs: BTreeMap<Arc<str>, Sweep>,
     pub one_rank: OneRank,
+    /// Only for a model that runs a whole Fortran program.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gfortran: Option<Gfortran>,
+}
+
+/// The traced program's values beside those of its build.
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Gfortran {
+    /// The worst, over the largest value of its variable.
+    Difference(f64),
+    Skipped(String),
+}
+
+impl Gfortran {
+    /// Constants of single precision may round differently in a compiler's functions.
+    const TOLERANCE: f64 = 1e-6;
+
+    pub fn applies_to(problem: &Problem) -> bool {
+        problem.program.notes.contains_key("runs a Fortran program")
+    }
+}
+
+impl Check {
+    /// Takes the difference, or why there is none, as JSON.
+    pub fn with_gfortran(self, found: &str) -> Self {
+        let gfortran = match serde_json::from_str(found) {
+            Ok(serde_json::Value::String(why)) => Gfortran::Skipped(why),
+            other => Gfortran::Difference(other.ok().and_then(|it| it.as_f64()).unwrap_or(1.0)),
+        };
+        let verdict = match gfortran {
+            Gfortran::Difference(x) if x > Gfortran::TOLERANCE => Verdict::DiffersFromGfortran,
+            _ => Verdict::Right,
+        };
+        let verdict = verdict.max(self.verdict);
+        Self { verdict, passed: verdict <= Verdict::Kink, gfortran: Some(gfortran), ..self }
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -118,6 +156,7 @@ impl Client {
             misfit: outcome.misfit,
             inputs,
             one_rank,
+            gfortran: None,
         })
     }
 
@@ -188,6 +227,10 @@ impl fmt::Display for Verdict {
                 "the answer depends on the rank count. Look at the model's halos, and at what each \
                  rank adds to the misfit."
             }
+            Self::DiffersFromGfortran => {
+                "the traced program has other values than its build. Unless it is chaotic, or reads \
+                 what it has not set or an omitted routine changes, this is a bug."
+            }
             Self::Wrong => {
                 "wrong. Differences of the misfit settle on another slope. Unless the model means \
                  to, with stop_gradient or a custom rule, this is a bug."
@@ -205,6 +248,11 @@ impl fmt::Display for Check {
         match &self.one_rank {
             OneRank::Difference(difference) => writeln!(f, "one rank differs by {difference:.1e}")?,
             OneRank::Skipped(why) => writeln!(f, "not compared with one rank: {why}")?,
+        }
+        match &self.gfortran {
+            Some(Gfortran::Difference(x)) => writeln!(f, "gfortran's build differs by {x:.1e}")?,
+            Some(Gfortran::Skipped(why)) => writeln!(f, "not compared with gfortran: {why}")?,
+            None => {}
         }
         write!(f, "verdict: {}", self.verdict)
     }

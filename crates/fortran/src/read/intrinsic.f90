@@ -17,3 +17,12 @@ end module
 module mpi
   include 'mpif.h'
 end module
+
+module netcdf
+  integer, parameter :: nf90_noerr = 0, nf90_nowrite = 0, nf90_write = 1, nf90_global = 0
+  integer, parameter :: nf90_max_name = 256, nf90_max_var_dims = 1024, nf90_max_dims = 1024
+  integer, parameter :: nf90_byte = 1, nf90_char = 2, nf90_short = 3, nf90_int = 4
+  integer, parameter :: nf90_float = 5, nf90_real = 5, nf90_double = 6, nf90_int64 = 10
+  integer, parameter :: nf90_ebadid = -33, nf90_einvalcoords = -40, nf90_enotatt = -43
+  integer, parameter :: nf90_ebaddim = -46, nf90_enotvar = -49, nf90_eedge = -57
+end module

@@ -218,6 +218,7 @@ impl Reader<'_> {
             test,
             is_forall: false,
             body: self.body(&parts),
+            end: self.site(*parts.last()?),
         }))
     }
 
@@ -240,7 +241,8 @@ impl Reader<'_> {
             let control = self.control(control)?;
             let ty = TypeSpec { base: Base::Integer, kind: None, length: None };
             unit.declare(&control.counter, &self.site(node)).ty = Some(ty);
-            let each = Loop { name: None, control: Some(control), test: None, is_forall, body };
+            let (control, end) = (Some(control), self.site(node));
+            let each = Loop { name: None, control, test: None, is_forall, body, end };
             body = vec![self.at(node, Action::Do(each))];
         }
         Some(Action::Block(Unit { body, ..unit }.into()))

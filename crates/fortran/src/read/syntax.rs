@@ -154,6 +154,8 @@ pub struct Loop {
     pub test: Option<Expr>,
     pub is_forall: bool,
     pub body: Body,
+    /// Its last line.
+    pub end: Site,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -123,6 +123,9 @@ impl Machine {
         if plain.is_none() && specifics.is_empty() && name.starts_with("mpi_") {
             return self.mpi(name, list);
         }
+        if plain.is_none() && specifics.is_empty() && name.starts_with("nf90_") {
+            return Some(self.netcdf(name, list));
+        }
         let actuals = self.actuals(segment);
         match (self.fitting(&specifics, &actuals), plain) {
             (Some(procedure), _) => self.invoke(&procedure, actuals),

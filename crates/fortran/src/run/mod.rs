@@ -17,6 +17,7 @@ mod library;
 mod loops;
 mod mpi;
 mod names;
+mod netcdf;
 mod omitted;
 mod program;
 mod statements;
@@ -25,6 +26,7 @@ mod text;
 pub(crate) use declarations::{Declared, Layout};
 pub use given::Given;
 pub use library::{Call, Returned};
+pub use netcdf::{Header, Netcdf, Variable};
 pub use program::{Hooks, Moment, Program, Variables};
 
 use crate::Source;
@@ -62,6 +64,8 @@ pub struct Options {
     pub folder: PathBuf,
     /// Tracing is refused once it has run so many, since it may never end.
     pub most_statements: u64,
+    /// Without it, NetCDF's calls are refused.
+    pub netcdf: Option<Netcdf>,
     /// Called now and then, so that it can end a long trace by unwinding.
     pub poll: fn(),
 }
@@ -78,6 +82,7 @@ impl Default for Options {
             scratch,
             folder,
             most_statements: 30_000_000,
+            netcdf: None,
             poll: || {},
         }
     }
@@ -108,6 +113,7 @@ pub(crate) struct Machine {
     /// The size that has just been found to need that.
     undecided: RefCell<Option<Node>>,
     files: RefCell<input::Files>,
+    datasets: RefCell<netcdf::Datasets>,
     messages: RefCell<mpi::Messages>,
     program: Option<program::Progress>,
     statements_run: Cell<u64>,
@@ -136,6 +142,7 @@ impl Machine {
             assumed: Mask::ALWAYS.into(),
             cases: RefCell::default(),
             undecided: RefCell::default(),
+            datasets: RefCell::default(),
             modules,
             saved,
             commons,

@@ -7,7 +7,7 @@ use crate::Source;
 use crate::graph::{Mask, Node, dimensions};
 use crate::halt::{Halt, refuse, require};
 use crate::memory::Type;
-use crate::read::syntax::{Jump, Loop, Statement};
+use crate::read::syntax::{Jump, Loop, Site, Statement};
 use ebbtide_model::{Binary, Comm, Traced, Unary, time_loop_until};
 use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
@@ -60,6 +60,8 @@ pub struct Progress {
     hooks: Hooks,
     variables: Variables,
     reached: RefCell<Vec<String>>,
+    /// The first line within the time loop, and its last.
+    loop_lines: RefCell<[Site; 2]>,
     /// While a hook runs, whether it may set variables.
     may_set: Cell<Option<bool>>,
 }
@@ -76,12 +78,13 @@ impl Source {
         let main = self.main().ok_or("the sources have no main program")?;
         let machine = Rc::new_cyclic(|weak| {
             let mut machine = Machine::new(self, options);
-            let (reached, may_set) = Default::default();
+            let (reached, loop_lines, may_set) = Default::default();
             machine.program = Some(Progress {
                 program: program.clone(),
                 hooks,
                 variables: Variables(weak.clone()),
                 reached,
+                loop_lines,
                 may_set,
             });
             machine.files = input::Files::with_input(
@@ -124,6 +127,20 @@ impl Variables {
                 &[],
                 false,
             )
+        })
+    }
+
+    /// The first line within the time loop, and its last, once it has been reached.
+    pub fn loop_lines(&self) -> Result<[String; 2], String> {
+        self.with(false, |machine| {
+            machine.progress().loop_lines.borrow().clone().map(|it| it.to_string())
+        })
+    }
+
+    /// With Fortran's last dimension first.
+    pub fn shape(&self, variable: &str) -> Result<Vec<usize>, String> {
+        self.with(false, |machine| {
+            machine.target(machine.settable(variable)).shape().into_iter().rev().collect()
         })
     }
 
@@ -226,6 +243,8 @@ impl Machine {
         let (graph, Progress { program, reached, .. }) = (self.graph(), self.progress());
         self.require_once("a time loop");
         reached.borrow_mut().push(self.site().to_string());
+        let first = each.body.first().map_or(&each.end, |statement| &statement.site);
+        self.progress().loop_lines.replace([first.clone(), each.end.clone()]);
         self.hook(Moment::Before, true);
         let counting =
             each.control.as_ref().map(|control| (self.counter(control), self.turns_of(control)));

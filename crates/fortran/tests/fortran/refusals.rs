@@ -57,7 +57,7 @@ fn each_danger_is_refused_at_its_line() {
             "real(8), pointer :: p(:); real(8), target :: u(2), v(2)\np => u\nif (x(1) > 0) p => v\np = 1",
             &["t.f90:5", "depends on the model's state"],
         ),
-        ("use netcdf\ny = nf90_noerr", &["t.f90:3", "module `netcdf`"]),
+        ("use hdf5\ny = h5f_acc_rdonly_f", &["t.f90:3", "module `hdf5`"]),
         ("call random_number(t)", &["t.f90:2", "`random_number`"]),
         ("call cpu_time(t)\ny = t", &["clock that is read at t.f90:2"]),
         ("y = (1\ny = 1\ncall\ny = 2", &["t.f90:2"]),

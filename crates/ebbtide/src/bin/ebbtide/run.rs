@@ -109,7 +109,18 @@ pub fn check(job: &JobArgs) -> Result<()> {
     let (client, problem) = connect_and_load(job)?;
     let serial = Model { ranks: Some(NonZeroUsize::MIN), plain_ranks: true, ..job.model.clone() };
     let one_rank = || load(&serial, &job.options.wrt);
-    let check = ebbtide::watching(|watch| client.check(&problem, one_rank, &job.options, watch))?;
+    let mut check =
+        ebbtide::watching(|watch| client.check(&problem, one_rank, &job.options, watch))?;
+    if ebbtide::check::Gfortran::applies_to(&problem) && !is_saved_program(&job.model.model) {
+        // An embedded cluster's folder serves one process at a time.
+        drop(client);
+        let places =
+            [&job.asking.cluster, &job.asking.dir].map(|it| it.clone().unwrap_or_default());
+        let [cluster, dir] = places.each_ref().map(|place| place.as_os_str());
+        let arguments = [job.model.model.as_ref(), job.model.inputs.as_ref(), cluster, dir];
+        let found = python::run("gfortran", &arguments, &[])?;
+        check = check.with_gfortran(&String::from_utf8_lossy(&found));
+    }
     print(job.asking.json, &check, json!(check))?;
     if check.passed { Ok(()) } else { Err(Error::Model("the check did not pass".into())) }
 }
