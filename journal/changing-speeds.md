@@ -31,7 +31,7 @@ the rest will stay so. That gains under 2% in this replay, and was not timed by 
 
 Free moves in reverse would bring that pass from 1.35 to about 1.19. But moves there are not free. In one job with sliding cuts a reversed step took about 3.3 ms on the log, and 5.2 ms in the 15 s for which
 it had left the log to spare machines that lost 15 to 30%. That job took 12 + 32 s, and the next one, with fixed cuts, 13 + 24. So a stall in reverse now counts for 0.2 of one in the first pass, where it counted for half.
-The log is then left for three machines that lose 60%, and not for three that lose 30%.
+The log is then left for three machines that lose 60%, and not for three that lose 30%. Such a move stood still for up to 1.5 s, so it must now have promised half a second.
 
 ## Resting robbed cores
 

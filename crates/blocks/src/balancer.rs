@@ -21,6 +21,8 @@ const WITHOUT_LOG: f64 = 1.0;
 /// What a move costs, with the way back: so many batches, and at least so long.
 const MOVE_BATCHES: f64 = 1.0;
 const MOVE_S: f64 = 0.05;
+/// One off the log also carries snapshots. A new epoch's slow start must not pay for it.
+const LEAVING_S: f64 = 0.5;
 /// A block that takes so many times as long as most stalls its neighbours, however few its cells.
 const CRAWLING: f64 = 2.5;
 /// A batch waits this long for a machine, times the part of its time that is stolen beyond what all
@@ -165,7 +167,8 @@ impl Balancer {
         };
         let best = best?;
         let saved_s = (self.saved_s + gain(&tried?, &seen)).max(0.0);
-        let pays = saved_s > MOVE_S.max(MOVE_BATCHES * busiest_s / batches);
+        let least_s = if has_log { LEAVING_S } else { MOVE_S };
+        let pays = saved_s > least_s.max(MOVE_BATCHES * busiest_s / batches);
         // Speeds that are back to what they were call for no move, whatever one would have saved.
         let is_lasting = gain(&best, &lasting) > 0.0;
         let limit = time(&best, &lasting, of_repeats);

@@ -135,7 +135,7 @@ fn the_log_is_left_only_for_a_heavy_robbery() {
         let efforts = Vec::from_iter((0..BLOCKS).map(effort));
         let mut balancer = Balancer::new(Slider::new(&frame, home.clone()), BLOCKS);
         let itinerary = Itinerary::new(home.clone());
-        (0..20).any(|_| {
+        (0..40).any(|_| {
             balancer.judge(&efforts, &itinerary, Prospect::Repeats(0..400, true)).is_some()
         })
     };
