@@ -12,8 +12,9 @@ mod pinned;
 
 pub use copy::Names;
 pub use expression::Expression;
-pub use hoist::{Hoisted, hoist};
+pub use hoist::{Hoisted, hoist, hoist_with};
 
+use crate::unrounded::Unrounded;
 use ebbtide_ir::{
     Binary, Block, DType, Inst, Op, Reduction, Site, Tables, Type, Unary, Value, output_types,
 };
@@ -66,6 +67,8 @@ pub struct Emitter {
     scopes: Vec<Scope>,
     /// The values of the program that is being copied which must stay in place.
     pinned: FxHashSet<Value>,
+    /// Those of the program that is being copied, and then its own.
+    pub unrounded: [Unrounded; 2],
 }
 
 impl Emitter {
@@ -73,8 +76,8 @@ impl Emitter {
     pub fn new(Tables { sites, bounds, sections, .. }: &Tables) -> Self {
         let (sites, bounds, sections) = (sites.clone(), bounds.clone(), sections.clone());
         let tables = Tables { types: Vec::new(), sites, bounds, sections };
-        let (site, facts, scopes, pinned) = Default::default();
-        Self { tables, site, facts, scopes, pinned }
+        let (site, facts, scopes, pinned, unrounded) = Default::default();
+        Self { tables, site, facts, scopes, pinned, unrounded }
     }
 
     pub fn literal(&self, value: Value) -> Option<f64> {

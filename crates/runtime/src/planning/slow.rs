@@ -21,7 +21,9 @@ const OPERATIONS_A_COPY: f64 = 500.0;
 /// The first line at which a whole-grid program would be slower than its ranks' own.
 pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String> {
     let (inputs, blocks) = (inputs.clone(), blocks.clone());
-    let program = ClassedProgram { inputs, blocks, ..ClassedProgram::default() };
+    // Operations are counted as plain ranks would make them.
+    let notes = [(ebbtide_compiler::AS_WRITTEN.into(), "".into())].into();
+    let program = ClassedProgram { inputs, blocks, notes, ..ClassedProgram::default() };
     let frame = frame_of(&program)?;
     let Blocks::Whole(whole) = &program.blocks else { return None };
     if let Some(line) = mostly_padding(whole) {

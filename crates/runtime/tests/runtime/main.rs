@@ -14,6 +14,7 @@ mod inner_loops;
 mod inputs;
 mod messages;
 mod models;
+mod multiply_adds;
 mod non_finite;
 mod parcels;
 mod payloads;
