@@ -85,6 +85,11 @@ pub enum Pointwise {
 }
 
 impl Pointwise {
+    /// Whether it gives a lane mask.
+    pub fn is_test(self) -> bool {
+        matches!(self.traits().vector, Vector::Comparison(_) | Vector::Logic(_))
+    }
+
     #[inline(always)]
     pub fn traits(self) -> Traits {
         let own = |cost, name| Traits {

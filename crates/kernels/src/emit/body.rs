@@ -8,6 +8,7 @@ use crate::schedule::stages::Stage;
 use ebbtide_ir::cost::SIMPLE;
 use ebbtide_ir::elementwise::Vector;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// Ends each name that differs between the vectors that go abreast, and stands for their number.
 pub const EACH: char = '$';
@@ -15,6 +16,8 @@ pub const EACH: char = '$';
 /// Statements, and the text that opens and closes the loop round them, if any.
 struct Segment {
     around: [String; 2],
+    /// Comes before each run of that loop.
+    before: String,
     text: String,
     pass: Option<usize>,
 }
@@ -58,7 +61,7 @@ pub struct Body<'a, M> {
     stores: String,
     pub column_elements: usize,
     /// Where each value that outlives its pass is kept.
-    slots: BTreeMap<usize, usize>,
+    pub slots: BTreeMap<usize, usize>,
     /// The layered steps that the current pass already has in variables.
     in_scope: BTreeSet<usize>,
     /// The layers in which the current pass does otherwise than in the one above.
@@ -122,28 +125,37 @@ impl<'a, M: Memory> Body<'a, M> {
             }
         }
         body.column_elements = busy_until.len() * slot_size;
-        body.end_segment(Default::default(), None);
+        body.end_segment(String::new(), Default::default(), None);
         body
     }
 
     /// The statements for this many vectors, which go through each pass together.
     pub fn text(&self, abreast: usize) -> String {
-        self.text_with(abreast, |_| true)
+        self.text_with(abreast, |_| true, |_, _| None)
     }
 
-    /// The same, but they go through some passes one after another.
-    pub fn text_with(&self, abreast: usize, is_together: impl Fn(usize) -> bool) -> String {
-        let each = |Segment { around: [open, close], text, pass }: &Segment| match pass
-            .is_none_or(&is_together)
-        {
-            true => format!("{open}{}{close}", for_each(text, abreast)),
-            false => for_each(&format!("{open}{text}{close}"), abreast),
-        };
-        self.segments.iter().map(each).collect()
+    /// The same, but they go through some passes one after another. `own_loop` may give the text for
+    /// a pass of some vectors.
+    pub fn text_with(
+        &self,
+        abreast: usize,
+        is_together: impl Fn(usize) -> bool,
+        mut own_loop: impl FnMut(usize, Range<usize>) -> Option<String>,
+    ) -> String {
+        let mut all = String::new();
+        for Segment { around: [open, close], before, text, pass } in &self.segments {
+            let count = if pass.is_none_or(&is_together) { abreast } else { 1 };
+            for vectors in (0..abreast).step_by(count).map(|first| first..first + count) {
+                let usual = || format!("{open}{}{close}", for_some(text, vectors.clone()));
+                all += before;
+                all += &pass.and_then(|pass| own_loop(pass, vectors.clone())).unwrap_or_else(usual);
+            }
+        }
+        all
     }
 
-    fn end_segment(&mut self, around: [String; 2], pass: Option<usize>) {
-        self.segments.push(Segment { around, text: std::mem::take(&mut self.text), pass });
+    fn end_segment(&mut self, before: String, around: [String; 2], pass: Option<usize>) {
+        self.segments.push(Segment { around, before, text: std::mem::take(&mut self.text), pass });
     }
 
     fn add_before_pass(&mut self, text: &str) {
@@ -155,7 +167,7 @@ impl<'a, M: Memory> Body<'a, M> {
         for id in steps.iter().filter(|&&id| !column.steps[id].is_elementwise()) {
             line!(self.text, "let mut carry{id}{EACH} = splat(0.0);");
         }
-        self.end_segment(Default::default(), None);
+        self.end_segment(String::new(), Default::default(), None);
         self.is_in_pass = true;
         self.text += first;
         steps.iter().for_each(|&id| self.step(id));
@@ -176,7 +188,7 @@ impl<'a, M: Memory> Body<'a, M> {
                 [format!("{head}, #[inline(always)] |k: isize| {{\n"), "});\n".into()]
             }
         };
-        self.end_segment([before + &around[0], around[1].clone()], Some(pass));
+        self.end_segment(before, around, Some(pass));
         self.in_scope.clear();
         self.is_in_pass = false;
         // A row is as near as the stack.
@@ -328,7 +340,7 @@ impl<'a, M: Memory> Body<'a, M> {
             let arg = column.steps[id].arg(position);
             let in_scope = column.steps[arg].layers == 1 || passes.place[arg] == passes.place[id];
             match column.steps[arg].action {
-                Action::Pointwise(op) if is_test(op) && in_scope => format!("m{arg}{EACH}"),
+                Action::Pointwise(op) if op.is_test() && in_scope => format!("m{arg}{EACH}"),
                 _ => format!("truth(v{arg}{EACH})"),
             }
         };
@@ -371,7 +383,7 @@ impl<'a, M: Memory> Body<'a, M> {
                 }
             },
         };
-        if !is_test(op) {
+        if !op.is_test() {
             return call;
         }
         line!(self.text, "let m{id}{EACH} = {call};");
@@ -381,13 +393,13 @@ impl<'a, M: Memory> Body<'a, M> {
 
 /// The statements once for each of the vectors that go abreast.
 pub fn for_each(text: &str, abreast: usize) -> String {
-    (0..abreast).map(|nth| text.replace(EACH, &format!("_{nth}"))).collect()
+    for_some(text, 0..abreast)
+}
+
+fn for_some(text: &str, vectors: Range<usize>) -> String {
+    vectors.map(|nth| text.replace(EACH, &format!("_{nth}"))).collect()
 }
 
 fn guard(scaled: bool) -> &'static str {
     if scaled { "GUARDED" } else { "false" }
-}
-
-fn is_test(op: Pointwise) -> bool {
-    matches!(op.traits().vector, Vector::Comparison(_) | Vector::Logic(_))
 }

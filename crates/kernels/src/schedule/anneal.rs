@@ -49,15 +49,15 @@ pub fn anneal(graph: &Graph, regions: &Regions, is_hurried: bool) -> Layout {
     layout
 }
 
-struct Random(u64);
+pub struct Random(pub u64);
 
 impl Random {
-    fn unit(&mut self) -> f64 {
+    pub fn unit(&mut self) -> f64 {
         self.0 = self.0.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         (self.0 >> 11) as f64 / (1u64 << 53) as f64
     }
 
-    fn pick(&mut self, from: &[usize]) -> Option<usize> {
+    pub fn pick(&mut self, from: &[usize]) -> Option<usize> {
         from.get((self.unit() * from.len() as f64) as usize).copied()
     }
 }

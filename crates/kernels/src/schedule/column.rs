@@ -113,13 +113,19 @@ impl Step {
         matches!(self.action, Action::Sum | Action::Pick(_))
     }
 
+    /// The operand that a choice by layer takes in the middle layers. The ends have code of their own.
+    pub fn usual(&self) -> Option<usize> {
+        let Action::InLayers { from, to } = self.action else { return None };
+        Some(self.arg(usize::from(!(from..to).contains(&(self.layers as i32 / 2)))))
+    }
+
     pub fn arg(&self, position: usize) -> usize {
         self.operands[position] as usize
     }
 }
 
 /// Steps in an order that puts operands first. Equal steps are made once.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Column {
     pub steps: Vec<Step>,
     /// The operations that computing a step at another layer would repeat, if it can be done.

@@ -34,20 +34,20 @@ const FLAT: f64 = 0.35;
 const FLAT_READ: f64 = 0.9;
 const FLAT_DIVISION: f64 = 2.0;
 /// A division that a pass must wait for.
-const AWAITED: f64 = 6.0;
+pub const AWAITED: f64 = 6.0;
 const PASS: f64 = 3.0;
 const STAGE: f64 = 15.0;
 
 /// More would hide little more, and each wastes work at the end of a row.
 const MOST_ABREAST: usize = 3;
-const ROW_END: f64 = 0.03;
+pub const ROW_END: f64 = 0.03;
 
 /// How vectors go through a stage.
 pub struct Gait {
     pub abreast: usize,
     /// For each pass, whether they go through it together, rather than one after another.
     pub together: Vec<bool>,
-    cycles: f64,
+    pub cycles: f64,
 }
 
 pub fn cycles(layout: &Layout) -> f64 {
@@ -139,7 +139,7 @@ impl Work {
             let is_hoisted = step.is_elementwise() && is_invariant[id];
             this.in_loop(step, pass, is_kept, is_hoisted);
             let bit = 1 << (pass % 64);
-            for arg in step.args().filter(|&arg| usual(step).is_none_or(|usual| usual == arg)) {
+            for arg in step.args().filter(|&arg| step.usual().is_none_or(|usual| usual == arg)) {
                 if users[arg] & bit == 0
                     && (passes.place[arg] != Some(pass) || column.height(arg) == 1)
                 {
@@ -229,17 +229,11 @@ impl Work {
     }
 }
 
-/// The operand that a choice by layer takes in the middle layers. The ends have code of their own.
-fn usual(step: &Step) -> Option<usize> {
-    let Action::InLayers { from, to } = step.action else { return None };
-    Some(step.arg(usize::from(!(from..to).contains(&(step.layers as i32 / 2)))))
-}
-
 /// For each step, whether it is the same in all the middle layers.
 fn invariants(column: &Column) -> Vec<bool> {
     let mut is_invariant = Vec::with_capacity(column.steps.len());
     for (id, step) in column.steps.iter().enumerate() {
-        let inherits = match usual(step) {
+        let inherits = match step.usual() {
             Some(arg) => is_invariant[arg],
             None => step.is_elementwise() && step.args().all(|arg| is_invariant[arg]),
         };

@@ -7,6 +7,7 @@ mod cost;
 pub mod cycles;
 mod ends;
 pub mod expansion;
+pub mod loops;
 pub mod passes;
 mod prices;
 pub mod regions;

@@ -123,7 +123,7 @@ pub fn peeled([top, bottom]: [bool; 2], layers: isize, reverse: bool, mut layer:
 functions! {
     is_within(from: isize, to: isize, k: isize) -> bool = from <= k && k < to;
     in_layers(from: isize, to: isize, k: isize, a: V, b: V) -> V = if is_within(from, to, k) { a } else { b };
-    slot(kept: *mut f64, start: isize, k: isize) -> *mut f64 = at(kept, start + k * LANES);
+    slot(kept: *mut f64, start: isize, k: isize) -> *mut f64 = at(kept, start / 8 * LANES + k * LANES);
 }
 
 #[inline(always)]

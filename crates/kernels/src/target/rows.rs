@@ -17,6 +17,23 @@ pub fn starts_group(vector: isize) -> bool {
     vector & (GROUP - LANES) == 0
 }
 
+/// The first of two neighbours that go abreast from `x`. At the end of the row, one is made again.
+#[inline(always)]
+pub fn pair(x: isize, from: isize, to: isize) -> isize {
+    x.max(floor(from)).min(floor(to - 1) - LANES).max(from & -GROUP)
+}
+
+/// A pass in assembly, which has all the registers to itself.
+macro_rules! assembly {
+    ($text:literal, $($operands:tt)*) => {
+        core::arch::asm!($text, $($operands)*
+            out("ymm0") _, out("ymm1") _, out("ymm2") _, out("ymm3") _, out("ymm4") _, out("ymm5") _,
+            out("ymm6") _, out("ymm7") _, out("ymm8") _, out("ymm9") _, out("ymm10") _, out("ymm11") _,
+            out("ymm12") _, out("ymm13") _, out("ymm14") _, out("ymm15") _, options(nostack))
+    };
+}
+pub(crate) use assembly;
+
 #[inline(always)]
 pub unsafe fn row(rows: *const *mut f64, nth: usize) -> *mut f64 {
     *rows.add(nth)
@@ -41,13 +58,6 @@ pub unsafe fn shifted<const BY: i32>(row: *mut f64, place: isize, layers: isize,
     join::<BY>(load(low), load(high))
 }
 
-/// Asks for a line in the first-level cache.
-#[inline(always)]
-pub unsafe fn fetch(address: *mut f64) {
-    use core::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    _mm_prefetch::<_MM_HINT_T0>(address.cast())
-}
-
 /// Streams as many lines as can leave during so many operations on vectors.
 #[inline(always)]
 pub unsafe fn drain(backlog: *mut f64, operations: usize) {
@@ -61,7 +71,9 @@ pub unsafe fn drain(backlog: *mut f64, operations: usize) {
     }
     let mut done = 0;
     while done < end {
-        stream(at(target, done), load(at(source, done)));
-        done = index(done + LANES);
+        for nth in 0..GROUP / LANES {
+            stream(at(target, done + nth * LANES), load(at(source, done + nth * LANES)));
+        }
+        done = index(done + GROUP);
     }
 }

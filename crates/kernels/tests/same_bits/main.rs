@@ -1,5 +1,6 @@
 //! Random stencils, cut and compiled for every vector width, against the plain interpreter.
 
+mod crowded;
 mod generate;
 mod products;
 mod rows;
@@ -169,11 +170,15 @@ fn with_fields(mut sweeps: Sweeps) -> Sweeps {
 
 /// Checks each row kernel on the arguments that the interpreter would give it.
 fn compare_rows(generate: impl Fn(u64) -> Sweeps, scaled: bool) {
+    compare_rows_with(&Vec::from_iter(isas()), generate, scaled);
+}
+
+fn compare_rows_with(isas: &[Isa], generate: impl Fn(u64) -> Sweeps, scaled: bool) {
     for seeds in seeds().chunks(BATCH) {
         let plain = Vec::from_iter(seeds.iter().map(|&seed| with_fields(generate(seed))));
         let (mut fused, dir) = (plain.clone(), tempfile::tempdir().unwrap());
         let source = fuse(&mut fused);
-        for isa in isas() {
+        for &isa in isas {
             let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
             let (mut calls, mut quick_numbers) = (0, 0);
             for (Sweeps { tables, phases }, (plain, &seed)) in
@@ -256,6 +261,11 @@ fn row_stages_have_the_interpreters_bits_from_the_cells_that_they_name() {
     for generate in [steps, chain] {
         compare_rows(|seed| rows::on_frame(generate(seed, [5, 9], false), FRAME), false);
     }
+}
+
+#[test]
+fn so_do_crowded_stages_in_assembly() {
+    compare_rows_with(&[Isa::best().min(Isa::Avx2)], |seed| crowded::crowded(seed, FRAME), false);
 }
 
 #[test]

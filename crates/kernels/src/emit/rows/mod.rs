@@ -1,6 +1,7 @@
 //! A kernel on a block's fields. It has no walk of its own: it lists its stages, with the rows that
 //! each takes and the cells that those depend on, and the block puts them in order.
 
+mod assembly;
 mod stage;
 
 use super::number_texts;
@@ -11,6 +12,7 @@ use crate::schedule::anneal::anneal;
 use crate::schedule::column::Buffer;
 use crate::schedule::regions::Regions;
 use crate::schedule::stages::Layout;
+use rayon::prelude::*;
 use std::collections::BTreeMap;
 
 pub struct RowCode {
@@ -55,8 +57,9 @@ pub fn emit(graph: &Graph, numbers: &[Option<f64>]) -> RowCode {
     let (mut text, mut shared) = (String::from("use crate::rows::RowEntry;\n"), BTreeMap::new());
     let mut form = |name: &str, context: Context| {
         let (mut stages, mut entries) = (Vec::new(), String::new());
-        for (stage, prefetches) in context.layout.stages.iter().zip(stage::prefetches(&context)) {
-            let (stage, code) = stage::emit(&context, stage, &prefetches);
+        let each = context.layout.stages.par_iter().zip(stage::prefetches(&context));
+        let each = each.map(|(stage, prefetches)| stage::emit(&context, stage, &prefetches));
+        for (stage, code) in each.collect::<Vec<_>>() {
             let module = format!("row_{:.16}", blake3::hash(code.as_bytes()).to_hex());
             line!(entries, "{} => super::{module}::run,", stages.len());
             shared.insert(module, code);

@@ -1,12 +1,14 @@
 //! One stage's loop along a row. Its text names no row, only their order of use.
 
 use super::Context;
+use super::assembly::{Assembler, can_lower};
 use crate::emit::body::{Body, EACH, Memory, RoundPass, for_each};
 use crate::emit::position;
 use crate::frame::{Bounds, Offset};
 use crate::rows::{GROUP, Link, Row, RowStage};
 use crate::schedule::column::{Action, Buffer};
 use crate::schedule::cycles::{Gait, gait};
+use crate::schedule::loops::split;
 use crate::schedule::passes::Pass;
 use crate::schedule::stages::Stage;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +17,11 @@ use std::collections::{BTreeMap, BTreeSet};
 const STORED_INPUTS: f64 = 0.66;
 /// The rows without layers that a stage with passes prefetches.
 const FLAT_PREFETCHES: usize = 2;
+/// The least operations between two calls to the backlog from assembly, each of which costs thirty.
+const BETWEEN_DRAINS: usize = 1000;
+const AVX2: &str = r#"all(target_feature = "avx2", not(target_feature = "avx512f"))"#;
+const PARAMETERS: &str =
+    "rows: *const *mut f64, from: isize, to: isize, numbers: *const f64, scratch: *mut f64";
 
 /// The layered steps of each pass.
 fn steps(Stage { column, passes, .. }: &Stage) -> impl Iterator<Item = usize> {
@@ -45,71 +52,94 @@ pub fn prefetches(Context { graph, layout, .. }: &Context) -> Vec<Vec<usize>> {
 /// Also gives the inside of a module, whose `run` performs the stage.
 pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage, String) {
     let Stage { column, passes, .. } = stage;
-    let steps = Vec::from_iter(steps(stage));
-    let Gait { abreast, together, .. } = gait(stage);
+    let (mut rows, mut ahead) = (Vec::new(), Vec::new());
+    for (pass, &count) in passes.passes.iter().zip(prefetches) {
+        ahead.push(Vec::from_iter(rows.len()..rows.len() + count));
+        rows.extend(std::iter::repeat_n(Row::Ahead(pass.layers), count));
+    }
+    rows.extend([Row::Ahead(1); FLAT_PREFETCHES].into_iter().filter(|_| !ahead.is_empty()));
+    let mut gait = gait(stage);
     // The guarded form seldom runs, and is not worth compiling several times.
-    let abreast = if context.is_guarded { 1 } else { abreast };
-    let operations = |pass: usize| {
-        steps[pass] * passes.passes[pass].layers * if together[pass] { abreast } else { 1 }
-    };
-    let operations = (0..passes.passes.len()).map(operations).collect();
-    let (rows, in_pass, heights, lone) = Default::default();
-    let mut memory = Rows { context, stage, rows, operations, in_pass, heights, lone };
-    let in_pass = passes.passes.iter().zip(prefetches);
-    let in_pass = in_pass.map(|(pass, &count)| memory.prefetch(count, pass.layers));
-    let in_pass: Vec<String> = in_pass.collect();
-    let mut flat = memory.prefetch(if passes.passes.is_empty() { 0 } else { FLAT_PREFETCHES }, 1);
-    let body = Body::new(context.graph, stage, memory, &in_pass);
-    let kept = body.column_elements;
+    gait.abreast = if context.is_guarded { 1 } else { gait.abreast };
+    let (mut scratch, mut text) = function(context, stage, &gait, &ahead, &mut rows, false);
+
+    let placed = || column.steps.iter().zip(&passes.place).filter(|(_, place)| place.is_some());
+    if !context.is_guarded
+        && !ahead.is_empty()
+        && column.steps.iter().all(|step| step.layers == 1 || can_lower(step))
+    {
+        let (split, gait) = split(context.graph, stage);
+        let ahead = dealt(&rows, &split);
+        let (own_scratch, own) = function(context, &split, &gait, &ahead, &mut rows, true);
+        text = format!("#[cfg(not({AVX2}))]\n{text}#[cfg({AVX2})]\n{own}");
+        scratch = scratch.max(own_scratch);
+    }
+    let is_guarded = context.is_guarded && text.contains("::<GUARDED>");
+    let head = format!("use crate::*;\nuse crate::rows::*;\nconst GUARDED: bool = {is_guarded};\n");
+    let work = placed().map(|(step, _)| step.layers).sum();
+    (RowStage { rows, links: links(context, stage), scratch, work }, head + &text)
+}
+
+/// Shares the rows to prefetch among the passes of their height, by their work.
+fn dealt(rows: &[Row], stage: &Stage) -> Vec<Vec<usize>> {
+    let (steps, passes) = (Vec::from_iter(steps(stage)), &stage.passes.passes);
+    let mut ahead = vec![Vec::new(); passes.len()];
+    for (nth, &row) in rows.iter().enumerate() {
+        let alike = (0..passes.len()).filter(|&pass| row == Row::Ahead(passes[pass].layers));
+        let idlest = alike.max_by_key(|&pass| steps[pass] / (2 * ahead[pass].len() + 1));
+        idlest.into_iter().for_each(|pass| ahead[pass].push(nth));
+    }
+    ahead
+}
+
+/// The elements of its scratch memory, and its text. In assembly, vectors that go abreast are neighbours.
+fn function(
+    context: &Context,
+    stage: &Stage,
+    &Gait { abreast, ref together, .. }: &Gait,
+    ahead: &[Vec<usize>],
+    rows: &mut Vec<Row>,
+    is_assembly: bool,
+) -> (usize, String) {
+    let passes = &stage.passes.passes;
+    let (mut operations, mut draining) = (vec![0; passes.len()], 0);
+    for (pass, steps) in steps(stage).enumerate() {
+        let is_soon = is_assembly && operations[draining] < BETWEEN_DRAINS;
+        draining = if is_soon { draining } else { pass };
+        operations[draining] +=
+            steps * passes[pass].layers * if together[draining] { abreast } else { 1 };
+    }
+    let heights = passes.iter().flat_map(|pass| [1, pass.layers]).collect();
+    let memory = Rows { context, stage, rows, operations, in_pass: BTreeMap::new(), heights };
+    let in_pass = passes.iter().zip(ahead).map(|(pass, ahead)| {
+        ahead.iter().map(|&nth| prefetch(nth, &format!("i{}", pass.layers))).collect()
+    });
+    let body = Body::new(context.graph, stage, memory, &Vec::from_iter(in_pass));
+    let (kept, rows) = (body.column_elements, &body.memory.rows[..]);
+    let mut assembler = Assembler::new(context, stage, rows, &body.slots, [kept, abreast]);
+    let own_loop =
+        |pass, vectors| is_assembly.then(|| assembler.pass(pass, vectors, &ahead[pass]))?;
+    let statements = body.text_with(abreast, |pass| together[pass], own_loop);
+
     // The processor fetches ahead only where addresses keep going one way.
-    let is_backward = passes.passes.first().is_some_and(|pass| pass.reverse == Some(true));
-    let sign = if is_backward { "-" } else { "" };
-    // The processor foresees no lone line, and the passes would wait for each.
-    let mut ends = String::new();
-    for &[nth, layers, k] in body.memory.lone.iter().filter(|_| !passes.passes.is_empty()) {
-        let (text, by) = if layers == 1 { (&mut flat, "GROUP") } else { (&mut ends, "LANES") };
-        let next = format!("x{layers}{EACH}, {layers}, {sign}{abreast} * {by}, {k}");
-        line!(text, "fetch(vector(row(rows, {nth}), {next}));");
-    }
-    // The vectors of a group share each line of a flat row.
-    let mut flat = format!("if starts_group(x{EACH}) {{\n{flat}}}\n{ends}");
-    for layers in &body.memory.heights {
-        flat.insert_str(0, &format!("let x{layers}{EACH} = index(x{EACH} * {layers});\n"));
-    }
-
-    let mut text = String::from("use crate::*;\nuse crate::rows::*;\n");
-    let statements = body.text_with(abreast, |pass| together[pass]);
-    let is_guarded = context.is_guarded && statements.contains("::<GUARDED>");
-    line!(text, "const GUARDED: bool = {is_guarded};\n#[inline(never)]");
-    line!(
-        text,
-        "pub unsafe extern \"C\" fn run(rows: *const *mut f64, from: isize, to: isize, numbers: *const f64, scratch: *mut f64) {{"
-    );
-    let (ends, goes_on, within) = match is_backward {
-        true => ("[last, first]", "x >= last", "max"),
-        false => ("[first, last]", "x <= last", "min"),
+    let is_backward = passes.first().is_some_and(|pass| pass.reverse == Some(true));
+    let (ends, goes_on, sign) = match is_backward {
+        true => ("[last, first]", "x >= last", "-"),
+        false => ("[first, last]", "x <= last", ""),
     };
-    line!(
-        text,
-        "align_stack();\nif from >= to {{ return }}\nlet {ends} = [floor(from), floor(to - 1)];"
+    let places = body.memory.places(kept, abreast, is_backward, is_assembly && abreast == 2);
+    let (head, statements) = (&assembler.head, assembler.with_stores(&statements));
+    let text = format!(
+        "#[inline(never)]\npub unsafe extern \"C\" fn run({PARAMETERS}) {{\n\
+         align_stack();\nif from >= to {{ return }}\n{head}\
+         let {ends} = [floor(from), floor(to - 1)];\nlet mut x = first;\nwhile {goes_on} {{\n\
+         {places}{statements}x = index(x + {sign}{abreast} * LANES);\n}}}}\n"
     );
-    line!(text, "let mut x = first;\nwhile {goes_on} {{");
-    for nth in 0..abreast {
-        // At the end of the row, the last vector is made again.
-        let x =
-            if nth == 0 { "x".into() } else { format!("last.{within}(x + {sign}{nth} * LANES)") };
-        line!(text, "let (x_{nth}, kept_{nth}) = ({x}, at(scratch, {}));", nth * kept);
-    }
-    line!(
-        text,
-        "{}{statements}x = index(x + {sign}{abreast} * LANES);\n}}}}",
-        for_each(&flat, abreast)
-    );
+    (assembler.scratch(), text)
+}
 
-    let placed = column.steps.iter().zip(&passes.place).filter(|(_, place)| place.is_some());
-    let work = placed.map(|(step, _)| step.layers).sum();
-    let (rows, links) = (body.memory.rows, links(context, stage));
-    (RowStage { rows, links, scratch: abreast * kept, work }, text)
+fn prefetch(nth: usize, place: &str) -> String {
+    format!("prefetch(at(row(rows, {nth}), {place}{EACH}));\n")
 }
 
 fn links(context: &Context, Stage { column, ahead, .. }: &Stage) -> Vec<Link> {
@@ -140,37 +170,53 @@ fn links(context: &Context, Stage { column, ahead, .. }: &Stage) -> Vec<Link> {
 struct Rows<'a> {
     context: &'a Context<'a>,
     stage: &'a Stage,
-    rows: Vec<Row>,
-    /// Those on vectors, for one run of each pass.
+    rows: &'a mut Vec<Row>,
+    /// Those on vectors, from each run of a pass until the backlog is next drained. Some have none.
     operations: Vec<usize>,
     /// The rows that the pass under way has used, with their layers. A profile has no place in a row.
     in_pass: BTreeMap<usize, Option<usize>>,
     /// The layers of all rows.
     heights: BTreeSet<usize>,
-    /// The lines that are used outside the passes: by row, its layers, and the layer.
-    lone: BTreeSet<[usize; 3]>,
 }
 
 impl Rows<'_> {
-    /// Asks for so many more rows, at the vector's own place.
-    fn prefetch(&mut self, count: usize, layers: usize) -> String {
-        let place = format!("{}{layers}{EACH}", if layers == 1 { "x" } else { "i" });
-        self.heights.insert(layers);
-        let ask = |_| {
-            self.rows.push(Row::Ahead(layers));
-            format!("prefetch(at(row(rows, {}), {place}));\n", self.rows.len() - 1)
-        };
-        (0..count).map(ask).collect()
+    /// Finds the vectors that go abreast from `x`, and prefetches their flat rows.
+    fn places(&self, kept: usize, abreast: usize, is_backward: bool, is_pair: bool) -> String {
+        let mut text = String::new();
+        for nth in 0..abreast {
+            // At the end of the row, a vector is made again.
+            let x = match (nth, is_pair, is_backward) {
+                (0, true, false) => "pair(x, from, to)".into(),
+                (0, true, true) => "pair(x - LANES, from, to)".into(),
+                (_, true, _) => "x_0 + LANES".into(),
+                (0, ..) => "x".into(),
+                (.., true) => format!("last.max(x - {nth} * LANES)"),
+                (.., false) => format!("last.min(x + {nth} * LANES)"),
+            };
+            line!(text, "let (x_{nth}, kept_{nth}) = ({x}, at(scratch, {}));", nth * kept);
+            for layers in &self.heights {
+                match is_pair && nth == 1 {
+                    true => line!(text, "let x{layers}_1 = x{layers}_0 + {layers} * LANES;"),
+                    false => line!(text, "let x{layers}_{nth} = index(x_{nth} * {layers});"),
+                }
+            }
+        }
+        let flat = (0..self.rows.len()).filter(|&nth| self.rows[nth] == Row::Ahead(1));
+        let flat = String::from_iter(flat.map(|nth| prefetch(nth, "x1")));
+        // The vectors of a group share each line of a flat row.
+        text + &match is_pair {
+            true => for_each(&flat, 1),
+            false => for_each(&format!("if starts_group(x{EACH}) {{\n{flat}}}\n"), abreast),
+        }
     }
 
     /// The arguments of `vector`. Each pass loads its own pointers, so that no others take up its
     /// registers, and finds all its vectors at constant offsets from one place for each height.
     fn place(&mut self, row: Row, buffer: Buffer, by: i32, k: &str) -> String {
         let layers = self.context.graph.nodes[buffer.node(self.context.graph)].layers;
-        let nth = position(&mut self.rows, row);
+        let nth = position(self.rows, row);
         self.heights.insert(layers);
-        if let Ok(k) = k.parse() {
-            self.lone.insert([nth, layers, k]);
+        if k.parse::<usize>().is_ok() {
             return format!("row(rows, {nth}), x{layers}{EACH}, {layers}, {by}, {k}");
         }
         self.in_pass.insert(nth, Some(layers));
@@ -186,7 +232,7 @@ impl Memory for Rows<'_> {
         if let Buffer::Input(index) = buffer
             && buffer.is_profile(self.context.graph)
         {
-            let nth = position(&mut self.rows, Row::Whole(index));
+            let nth = position(self.rows, Row::Whole(index));
             if k.parse::<usize>().is_ok() {
                 return format!("load_one(at(row(rows, {nth}), {k}))");
             }
@@ -214,8 +260,10 @@ impl Memory for Rows<'_> {
     }
 
     fn round_pass(&mut self, pass: usize) -> RoundPass {
-        let (backlog, mut round) = (position(&mut self.rows, Row::Backlog), RoundPass::default());
-        line!(round.before, "drain(row(rows, {backlog}), {});", self.operations[pass]);
+        let (backlog, mut round) = (position(self.rows, Row::Backlog), RoundPass::default());
+        if self.operations[pass] > 0 {
+            line!(round.before, "drain(row(rows, {backlog}), {});", self.operations[pass]);
+        }
         let Pass { layers: own, reverse } = self.stage.passes.passes[pass];
         let (first, step) = if reverse == Some(true) { (own - 1, -1) } else { (0, 1) };
         let used = std::mem::take(&mut self.in_pass);
