@@ -121,11 +121,6 @@ impl Regrouper<'_> {
         let mut total = None;
         for alike in terms.chunk_by(|a, b| a.0 == b.0) {
             let alike = self.factored(&Vec::from_iter(alike.iter().map(|&(_, term)| term)));
-            if alike[0].offset == [0, 0] {
-                // Each product then has something to be added to.
-                total = total.into_iter().chain(alike).reduce(|a, b| self.add(a, b));
-                continue;
-            }
             let part = alike.into_iter().reduce(|a, b| self.add(a, b));
             let part = self.shifted(part.expect("no chunk is empty"));
             total = Some(total.map_or(part, |total| self.add(total, part)));
