@@ -204,16 +204,24 @@ impl<'a> Assembler<'a> {
     /// Adds to a stage's statements the stores of the flat values that its passes take. Each follows
     /// its value at once, since the Rust compiler would otherwise spill most of them first.
     pub fn with_stores(&self, statements: &str) -> String {
-        let flat = self.held.iter().enumerate().filter_map(|(nth, held)| match *held {
-            Held::Flat(id, vector) => Some((format!("v{id}_{vector}"), nth)),
-            _ => None,
-        });
-        let (mut due, mut text) = (BTreeMap::from_iter(flat), String::new());
+        let mut due = BTreeMap::new();
+        for (nth, &held) in self.held.iter().enumerate() {
+            let Held::Flat(id, vector) = held else { continue };
+            // A pass in Rust also gives this name to each layer, on its way to a sum or a pick.
+            let is_carried = self.stage.column.steps[id].gives_one_layer();
+            let start = if is_carried { format!("carry{id}_{vector};") } else { String::new() };
+            due.insert(format!("v{id}_{vector}"), (start, self.address(nth).bytes / 8));
+        }
+        let mut text = String::new();
         for statement in statements.lines() {
             line!(text, "{statement}");
-            let name = statement.strip_prefix("let ").and_then(|rest| rest.split(' ').next());
-            if let Some((name, nth)) = name.and_then(|name| due.remove_entry(name)) {
-                line!(text, "store(at(scratch, {}), {name});", self.address(nth).bytes / 8);
+            let sides = statement.strip_prefix("let ").and_then(|rest| rest.split_once(" = "));
+            if let Some((name, value)) = sides
+                && let Some((start, place)) = due.get(name)
+                && value.starts_with(start)
+            {
+                line!(text, "store(at(scratch, {place}), {name});");
+                due.remove(name);
             }
         }
         assert!(due.is_empty(), "a pass takes a value that is never made");
