@@ -8,7 +8,6 @@
 //! The bytes are the length of the excesses, each group's shift of its expected widths, the
 //! excesses, and the words.
 
-use crate::bits::width;
 use multiversion::multiversion;
 use std::hint::select_unpredictable;
 
@@ -16,6 +15,8 @@ use std::hint::select_unpredictable;
 const AT_ONCE: u32 = 56;
 /// The bytes that those may reach beyond a stream.
 const SLACK: usize = 16;
+/// A one in each byte.
+const BYTES: u64 = u64::MAX / 255;
 
 /// `widths` are those of the last words if there were any, and then of these. A `group` of so many
 /// words is like the one before it, but grows or shrinks together, as when its prediction changes.
@@ -24,6 +25,7 @@ const SLACK: usize = 16;
     "x86_64+avx2+bmi1+bmi2+lzcnt"
 ))]
 pub fn write(words: &[u64], widths: &mut Vec<u8>, group: usize, bytes: &mut Vec<u8>) {
+    assert!(group.is_multiple_of(8) && words.len().is_multiple_of(group));
     let has_past = !widths.is_empty();
     widths.resize(words.len(), 0);
     let mut room = vec![0; 2 * words.len()];
@@ -34,7 +36,7 @@ pub fn write(words: &[u64], widths: &mut Vec<u8>, group: usize, bytes: &mut Vec<
         let (expected, words) = (&mut counts[first..][..group], &words[first..][..group]);
         expect(expected, widths, first, has_past);
         let own = &mut widths[first..][..group];
-        own.iter_mut().zip(words).for_each(|(own, &word)| *own = width(word) as u8);
+        measure(words, own);
         let shift = ((total(own) + 64 * group + group / 2 - total(expected)) / group) as u8;
         bytes.push(shift);
         shift_all(expected, shift);
@@ -50,24 +52,32 @@ pub fn write(words: &[u64], widths: &mut Vec<u8>, group: usize, bytes: &mut Vec<
 
     let mut unary = Writer::on(&mut bytes[at..]);
     for excesses in excesses.as_chunks::<8>().0 {
-        // Most excesses are small, so eight usually leave together.
-        let (mut ones, mut len) = (0, 0);
-        for &excess in excesses {
-            ones |= 1u64.wrapping_shl(len + u32::from(excess));
-            len += u32::from(excess) + 1;
-        }
-        if len <= AT_ONCE {
-            unary.put(ones, len);
-            continue;
-        }
-        for &excess in excesses {
-            unary.put_wide(0, excess.into());
-            unary.put(1, 1);
+        // Most excesses are small, so eight usually leave together. Each byte here is the place of a one.
+        let small = u64::from_le_bytes(*excesses);
+        let places = small.wrapping_mul(BYTES).wrapping_add(0x0706_0504_0302_0100);
+        let len = (places >> 56) as u32 + 1;
+        // SAFETY: the stream has room for all the excesses.
+        unsafe {
+            if small & (0xf0 * BYTES) == 0 && len <= AT_ONCE {
+                unary.put((0..8).fold(0, |ones, at| ones | 1 << (places >> (8 * at) & 63)), len);
+                continue;
+            }
+            for &excess in excesses {
+                unary.put_wide(0, excess.into());
+                unary.put(1, 1);
+            }
         }
     }
     let mut stream = Writer::on(&mut bytes[at + lens[0]..]);
-    for (&word, &count) in words.iter().zip(&*counts) {
-        stream.put_wide(word, count.into());
+    for (words, counts) in words.as_chunks::<8>().0.iter().zip(counts.as_chunks::<8>().0) {
+        let each = words.iter().zip(counts).map(|(&word, &count)| (word, u32::from(count)));
+        // SAFETY: it has room for all the counts.
+        unsafe {
+            match are_short(counts) {
+                true => each.for_each(|(word, count)| stream.put(word & ((1 << count) - 1), count)),
+                false => each.for_each(|(word, count)| stream.put_wide(word, count)),
+            }
+        }
     }
     bytes.truncate(at + lens[0] + lens[1]);
 }
@@ -97,22 +107,46 @@ pub fn read(bytes: &[u8], widths: &mut Vec<u8>, group: usize, words: &mut [u64])
         if widest > 64 || bit + total(&counts) > 8 * bytes.len() {
             return None;
         }
-        let load =
-            |at: usize| u64::from_le_bytes(*stream[at..].first_chunk().expect("it has slack"));
-        for (word, &count) in words.iter_mut().zip(&counts) {
-            *word = load(bit / 8) >> (bit % 8);
-            if u32::from(widest) > AT_ONCE {
-                *word |= load(bit / 8 + 1) << (8 - bit % 8);
+        let groups = words.as_chunks_mut::<8>().0.iter_mut().zip(counts.as_chunks::<8>().0);
+        for (words, counts) in groups {
+            // SAFETY: the group's bits lie within the bytes, and slack follows those.
+            let load = |at| unsafe { stream.as_ptr().add(at).cast::<u64>().read_unaligned() };
+            let mut take = |word: &mut u64, count: u8, is_short: bool| {
+                let rest = if is_short { 0 } else { load(bit / 8 + 1) << (8 - bit % 8) };
+                *word = load(bit / 8) >> (bit % 8) | rest;
+                bit += usize::from(count);
+            };
+            match are_short(counts) {
+                true => (0..8).for_each(|at| take(&mut words[at], counts[at], true)),
+                false => (0..8).for_each(|at| take(&mut words[at], counts[at], false)),
             }
-            bit += usize::from(count);
         }
         for ((word, &count), &excess) in words.iter_mut().zip(&counts).zip(excesses) {
-            *word = low_bits(*word, count) | u64::from(excess > 0) << (count % 64);
+            let top = 1u64.unbounded_shl(count.into());
+            *word = *word & top.wrapping_sub(1) | if excess > 0 { top } else { 0 };
         }
-        let own = &mut widths[first..][..group];
-        own.iter_mut().zip(words).for_each(|(own, word)| *own = width(*word) as u8);
+        measure(words, &mut widths[first..][..group]);
     }
     (bit.div_ceil(8) == bytes.len()).then_some(())
+}
+
+/// Whether none of these counts, which are at most 64, passes [`AT_ONCE`].
+#[inline(always)]
+fn are_short(counts: &[u8; 8]) -> bool {
+    (u64::from_le_bytes(*counts) + (127 - u64::from(AT_ONCE)) * BYTES) & (128 * BYTES) == 0
+}
+
+#[inline(always)]
+fn measure(words: &[u64], widths: &mut [u8]) {
+    /// A double with these bits and 52 others is that much more than 2 ** 52.
+    const BASE: u64 = (1023 + 52) << 52;
+    // AVX2 counts no zeros, but a double's exponent does.
+    for (own, &word) in widths.iter_mut().zip(words) {
+        let exact = |bits: u64| f64::from_bits(BASE | bits) - f64::from_bits(BASE);
+        let (high, low) =
+            (exact(word >> 32) * (1u64 << 32) as f64, exact(word & 0xffff_ffff) + 0.5);
+        *own = ((if high > low { high } else { low }).to_bits() >> 52).wrapping_sub(1022) as u8;
+    }
 }
 
 /// For the group from the `first` word on, when only the `widths` before that are new.
@@ -153,7 +187,7 @@ fn excesses(unary: &[u8], count: usize) -> Option<Vec<u8>> {
     (found == count).then_some(excesses)
 }
 
-/// Appends bits, and may write zeros over the slack after them.
+/// Appends bits. Its caller answers for the room that those take, and for the slack after them.
 struct Writer<'a> {
     bytes: &'a mut [u8],
     at: usize,
@@ -170,21 +204,24 @@ impl<'a> Writer<'a> {
 
     /// Each turn stores a word, since a branch on when that is full could not be foreseen.
     #[inline(always)]
-    fn put(&mut self, bits: u64, count: u32) {
+    unsafe fn put(&mut self, bits: u64, count: u32) {
         let (held, fill) = (self.held | bits << self.fill, self.fill + count);
-        self.bytes[self.at..self.at + 8].copy_from_slice(&held.to_le_bytes());
+        debug_assert!(self.at + 8 <= self.bytes.len());
+        // SAFETY: the caller answers for it.
+        unsafe { self.bytes.as_mut_ptr().add(self.at).cast::<u64>().write_unaligned(held) }
         (self.at, self.held, self.fill) =
             (self.at + fill as usize / 8, held >> (fill & 56), fill % 8);
     }
 
     /// The lowest bits of a word, up to all.
     #[inline(always)]
-    fn put_wide(&mut self, word: u64, count: u32) {
-        if count <= AT_ONCE {
-            return self.put(word & ((1 << count) - 1), count);
+    unsafe fn put_wide(&mut self, word: u64, count: u32) {
+        let low = count.min(32);
+        // SAFETY: as for `put`.
+        unsafe {
+            self.put(word & ((1 << low) - 1), low);
+            self.put(word >> 32 & ((1 << (count - low)) - 1), count - low);
         }
-        self.put(low_bits(word, 32), 32);
-        self.put(low_bits(word >> 32, count as u8 - 32), count - 32);
     }
 }
 
@@ -199,9 +236,4 @@ fn total(widths: &[u8]) -> usize {
     // Narrow sums take fewer vectors.
     let part = |widths: &[u8]| widths.iter().fold(0, |sum, &width| sum + u16::from(width));
     widths.chunks(256).fold(0, |sum, widths| sum + usize::from(part(widths)))
-}
-
-#[inline(always)]
-fn low_bits(word: u64, count: u8) -> u64 {
-    word & !u64::MAX.unbounded_shl(count.into())
 }

@@ -6,7 +6,7 @@
 //! A packed strip has its length, a byte for each bundle's orders, the [`codes`] of
 //! what the predictions missed by, and a checksum.
 
-use crate::bits::{difference, restore};
+use crate::bits::{self, difference, restore};
 use crate::orders::{self, ABOVE, Orders, PASTS};
 use crate::{codes, tame};
 use bytemuck::{Pod, Zeroable};
@@ -79,7 +79,8 @@ impl Packer {
         Self { bundles, layers, lines, past, widths, orders, strips: 0, is_timeless: false }
     }
 
-    /// One for the same strips, of which each can be unpacked without any other.
+    /// One for the same strips, of which each can be unpacked without any other. They are for a
+    /// disk, which is quicker than a link, so their codes are longer and quicker too.
     pub fn timeless(&self) -> Self {
         Self { is_timeless: true, ..Self::of(self.bundles.clone(), self.layers) }
     }
@@ -98,13 +99,16 @@ impl Packer {
         let start = bytes.len() + size_of::<u32>();
         bytes.resize(start, 0);
         bytes.extend(self.orders.iter().map(|orders| orders.byte()));
-        codes::write(&words, &mut self.widths, self.layers * COLUMNS, bytes);
+        match self.is_timeless {
+            true => bits::pack(&words, bytes),
+            false => codes::write(&words, &mut self.widths, self.layers * COLUMNS, bytes),
+        }
         let (head, body) = bytes.split_at_mut(start);
         let len = u32::try_from(body.len()).expect("a strip is a small part of a field");
         *head.last_chunk_mut().expect("room was made") = len.to_le_bytes();
         let checksum = self.checksum(body);
         bytes.extend(checksum);
-        self.end_strip();
+        self.strips += 1;
     }
 
     /// Takes the next strip from the front of `bytes`, unless it is damaged or out of turn.
@@ -120,9 +124,12 @@ impl Packer {
             return None;
         }
         let words = bytemuck::cast_slice_mut(strip);
-        codes::read(misses, &mut self.widths, self.layers * COLUMNS, words)?;
+        match self.is_timeless {
+            true => bits::unpack(misses, words)?,
+            false => codes::read(misses, &mut self.widths, self.layers * COLUMNS, words)?,
+        }
         self.advance(words, |word, predicted| (restore(word, predicted), restore(word, predicted)));
-        self.end_strip();
+        self.strips += 1;
         Some(())
     }
 
@@ -155,13 +162,6 @@ impl Packer {
         let bundles = (&self.bundles[..], &self.orders[..], self.layers);
         code_bundles(words.as_chunks_mut().0, bundles, &mut self.past, code);
         self.past.rotate_right(wanted.min(1));
-    }
-
-    fn end_strip(&mut self) {
-        self.strips += 1;
-        if self.is_timeless {
-            self.forget();
-        }
     }
 
     fn checksum(&self, body: &[u8]) -> [u8; 8] {
@@ -227,17 +227,20 @@ pub(crate) fn extend<'a>(next: &mut [Line], order: usize, known: impl Fn(usize) 
     match order {
         0 => next.fill(0.0),
         1 => next.copy_from_slice(known(0)),
-        2 => extend_by(next, [0, 1].map(known)),
-        3 => extend_by(next, [0, 1, 2].map(known)),
-        4 => extend_by(next, [0, 1, 2, 3].map(known)),
-        5 => extend_by(next, [0, 1, 2, 3, 4].map(known)),
-        _ => extend_by::<PASTS>(next, [0, 1, 2, 3, 4, 5].map(known)),
+        2 => extend_by::<2>(next, known),
+        3 => extend_by::<3>(next, known),
+        4 => extend_by::<4>(next, known),
+        5 => extend_by::<5>(next, known),
+        _ => extend_by::<PASTS>(next, known),
     }
 }
 
 #[inline(always)]
-fn extend_by<const ORDER: usize>(next: &mut [f64], known: [&[f64]; ORDER]) {
-    assert!(known.iter().all(|known| known.len() == next.len()));
+fn extend_by<'a, const ORDER: usize>(next: &mut [f64], of_age: impl Fn(usize) -> &'a [f64]) {
+    let mut known = [&[][..]; ORDER];
+    for (age, known) in known.iter_mut().enumerate() {
+        *known = &of_age(age)[..next.len()];
+    }
     for (at, next) in next.iter_mut().enumerate() {
         // SAFETY: all are as long. A check here would keep the last vector of each out of the loop.
         let term = |age: usize| WEIGHTS[ORDER][age] * unsafe { *known[age].get_unchecked(at) };
