@@ -1,57 +1,60 @@
 # Upgrading one node at a time
 
-This is a design. None of it is built, and nothing here has been measured.
-
 ## The problem
 
-An upgrade stops the whole cluster, and sends every job back to its inputs. Three things force that.
+An upgrade stopped the whole cluster, and sent every job back to its inputs. Three things forced that.
 
-| What | Where |
+| What | What replaced it |
 |---|---|
-| Every message begins with a hash of the engine's sources, and its layout has no names. | `protocol/src/wire.rs` |
-| A checkpoint holds one compiler's slots, and bears the same hash. | `Manifest::build`, `runtime/src/rank/saved.rs` |
-| A new stored format begins a new life, whose nodes refuse those of the last. | `node/src/identity.rs` |
+| Every message began with a hash of the engine's sources, and its layout had no names. | Messages are in the cluster's schema. Only the engine's own values bear the hash. |
+| A checkpoint holds one compiler's slots. | A job keeps its build, and nodes keep that executable. |
+| A new stored format began a new life, whose nodes refuse those of the last. | The last release's format keeps its life, since there is one log throughout. |
+
+It first helps in the upgrade after 0.5.0. Only the options marked as built have been run.
 
 ## Jobs keep their build
 
 Converting checkpoints was rejected. A job that changed engines would have the bits of neither.
 
-A job is pinned at its first start to the newest build that all the machines which are up have. Members report their builds in `Member`, and a job is offered only those that have its own.
-A node links its executable into its folder under the build's hash, starts workers from there, and deletes one that no unfinished job names.
+The first design pinned a job at its first start, in a new field. But a job's id already names its numerics, so that *is* the pin: a node stamps a submission with the cluster's build,
+and the scheduler offers a job only the members that list it. A result can then never be filed under another engine's id. The one exception is a job whose build no machine has had
+for 5 minutes. `Command::Rebuild` gives it the usual one, and its lead gives up the checkpoints. That is also how jobs of 0.4.0 go on, at once, since no member lists theirs.
 
-A machine that is new, or has been wiped, lacks the old executable. It could fetch that from the store, but nodes would then run code that another node has sent, where today only
-kernels travel. So it gets no old job. If no machine has a job's build for 5 minutes, the job starts again from its inputs, as today. Its id already names the numerics under which it was submitted.
+| Where the executable is kept | |
+|---|---|
+| A hard link in the node's folder, or else a copy (built) | A link costs nothing, even for 512 nodes on one machine. Writing over the installed file changes it too, so a starting node asks each kept file which build it is. |
+| Always a copy | 88 MB for each node, and more with line tables. |
+| A copy when the node is told to stop | A killed node has none, and a notice of 5 s has no time for it. |
+| The user's cache | A container keeps only the node's folder. |
+| The store | Nodes would run code that another node has sent, where today only kernels travel. So a new machine gets no old jobs. |
 
-## Two kinds of message
+A member whose description changes has restarted, as the ledger sees it. So a node holds its kept files open, and lists the same builds until it ends, even once it has deleted one.
 
-| Kind | Examples | How it is read |
-|---|---|---|
-| The cluster's | Raft, heartbeats, tasks, shelves, a worker's orders and events | Through a `persist` schema, like a stored value |
-| The engine's | Compiled jobs, plans, portions, deals, halos, checkpoints' pieces | As bytes with the build's hash, which only a worker of that build opens |
+## Messages
 
-The work is in parting them. A lead today reads `Planned`, `Portion`, `Summary` and `Area`, and calls `writers_for` and `Planned::redealt`. Each such use becomes either a plain field
-of the low crate that [rebuilds](rebuilds.md) need, or an order to a worker. That crate has `Boundary`, `Progress`, `Rank`, `Part`, `Options` and the runtime's errors.
+| Option | |
+|---|---|
+| The sender writes the cluster's version (built) | One translation serves messages, the log and the store. No old process meets a new byte, so a node can go back until the last is upgraded. |
+| An encoding with names, always | It needs no versions, but every heartbeat and manifest grows for the sake of a few minutes a year. Stored data would still need an answer. |
+| Old nodes learn the new schema | They would have to store it, and pass it to their children. A follower would drop a field that its leader applied. Only a client does this, for results, since those stay in the new format. |
+| New nodes run the old executable until all have the new | Nothing need be translated, but all nodes then restart at once, and none has tried the new release. |
 
-A schema lets a new node read an old message, but an old node has no schema for a new one. So each node speaks in the *cluster's version*, which the ledger names. `persist`
-must therefore learn to write an older version, and to refuse a value that the older cannot hold, such as a new variant. The audit then checks both directions.
+`persist`'s writer goes from bytes to bytes by two layouts, so it is compiled once and not for each type. A cluster of one version never runs it. Each message names its root, so only
+`wire::encode` needs a list of types, and the compiler enforces that list. Messages and stored values share one schema, since they share most types. The audit holds messages only to the last release, so they change freely between two.
+
+The leader passes each proposal through the cluster's version before it logs it. Otherwise it would apply a field that the old followers never saw.
 
 ## The cluster's version
 
-1. Each node reports the newest version that it speaks. It also speaks the one before, and refuses to join a cluster that is older than that.
-2. Once every member that is up reports the new one, and none that is down has a vote, the leader logs it. Until then it proposes only old commands under the old `Edition`, and all files keep their old format, so a node can still go back.
-3. A member that returns with the old build is refused, and its log says why.
+The ledger names a build. Once all members that are up run another, the leader logs that one. It waits 5 minutes for a member that is down, which would be shut out, unless nobody has the old build any more.
+The first design also waited for every voter. A cluster with one dead controller and no spare would never have finished.
 
-That entry replaces the new life of an upgrade. A life guards against mixing two histories, and here there is one log throughout. A return to a backup still begins one, and so does an upgrade
-from a release that has none of this. So it first helps in the upgrade after the one that brings it.
+A node's version only rises. It starts at the last release's, even in an empty folder, and rises when the roster or any caller of its own cluster shows the new one. The other way round, a new folder would start
+at the newest and fall when it was refused. But a late old node could then pull a leader down, which would write entries without their new fields. The schema is part of a build's hash, so a build has one version, and a worker needs no translation of its own.
 
-Clients speak HTTP and JSON, and the node names the numerics. A client one version apart needs only the program's and the result's formats in the other's version, which the same writer gives.
+## Tests
 
-## Order of work
+The simulation gives each machine a list of builds, and checks which one every worker had. It cannot mix versions, since that is one number for a process.
 
-1. The low crate, with the engine's messages as sealed bytes. The hash then leaves the cluster's messages.
-2. Writing older versions in `persist`, and schemas for the cluster's messages.
-3. Builds in members and jobs, and kept executables.
-4. The cluster's version in the ledger.
-
-The simulation can give each machine a build's number and a version, and have its workers refuse another build's bytes. The test on real processes needs two builds whose engines differ, a job
-and clients' load throughout, and a kill between two nodes' upgrades. Its checksum must be that of the old build's unbroken run.
+`tests/test_rolling_upgrade.py` changes two texts in a copy of the command: the hash, and the schema, which gets one version more. No second compilation is needed, and no switch in the product. The new nodes translate everything,
+but between equal layouts, so `persist`'s own tests cover the differences.

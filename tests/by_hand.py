@@ -36,9 +36,9 @@ def starter():
     """Gives a way to start a node, which writes its events to `NAME.log`."""
     with ExitStack() as stack:
 
-        def start(name, address, under=(), **options):
+        def start(name, address, under=(), executable=EXECUTABLE, **options):
             line = words(
-                EXECUTABLE, "node", address=address, **{"dir": name, "threads": 1} | options
+                executable, "node", address=address, **{"dir": name, "threads": 1} | options
             )
             with open(f"{name}.log", "w") as log:
                 process = stack.enter_context(subprocess.Popen([*under, *line], stderr=log))
@@ -80,11 +80,11 @@ def save(number, cluster):
 class Machines:
     """The nodes of `cluster.json`, by their numbers. The first are its controllers."""
 
-    def __init__(self, node, count, controllers):
+    def __init__(self, node, count, controllers, **options):
         self.node, self.addresses, self.running = node, [free_address() for _ in range(count)], {}
         first = ",".join(self.addresses[:controllers])
         assert ebbtide("init", "cluster.json", controllers=first).returncode == 0
-        self.start(*range(count))
+        self.start(*range(count), **options)
         await_up("cluster.json", count)
         assert ebbtide("grant", "ada", out="ada.json", cluster="cluster.json").returncode == 0
 

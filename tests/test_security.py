@@ -15,7 +15,7 @@ from harness import ask, ebbtide, eventually, finish, nodes, workers
 
 # Starts every encoded value.
 WIRE = Path(__file__).parents[1] / "crates/protocol/src/wire.rs"
-FORMAT = bytes([int(re.search(r"FORMAT: u8 = (\d+)", WIRE.read_text())[1])])
+FORMAT = bytes([int(re.search(r"MARK: u8 = (\d+)", WIRE.read_text())[1])])
 
 
 def connect(cluster, protocol="http/1.1"):

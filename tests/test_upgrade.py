@@ -9,7 +9,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from callers import Caller
 from harness import ask, ebbtide, eventually, start
 
 import ebbtide as eb
@@ -74,18 +73,6 @@ def test_a_cluster_keeps_its_results_accounts_and_queue(facts):
         assert users["ada"]["results"] == len(facts["saved"]) + 3
         assert users["bob"]["terms"]["weight"] == 2
     assert not list(Path().glob("node*/*.damaged"))
-
-
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a checkpoint belongs to one build")
-@pytest.mark.parametrize("facts", [RELEASES[0].with_name("0.3.0")], indirect=True, ids=["0.3.0"])
-def test_a_running_job_keeps_its_checkpoint(facts):
-    job, ada = facts["cluster"]["running"]["job"], {"cluster": "ada.json"}
-    with running(facts["cluster"]["addresses"]):
-        eventually(lambda: ebbtide("machines", cluster="cluster.json").returncode == 0, "a leader")
-        ask("wait", job, **ada)
-        attempts = Caller(Path("ada.json")).ask("GET", f"/v1/jobs/{job}/history")[1]["attempts"]
-    if any("another version" in (attempt["interruption"] or "") for attempt in attempts):
-        raise RuntimeError("it went back to its inputs")
 
 
 def assert_close(found, expected):

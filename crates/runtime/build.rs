@@ -24,6 +24,8 @@ const AROUND_THE_ENGINE: [&str; 14] = [
     "store",
 ];
 
+const SCHEMA: &str = "../protocol/formats/cluster.jsonl";
+
 fn main() -> io::Result<()> {
     let mut hasher = XxHash3_64::new();
     for member in sorted(Path::new(".."))? {
@@ -33,7 +35,10 @@ fn main() -> io::Result<()> {
             add(&sources, &mut hasher)?;
         }
     }
-    println!("cargo::rustc-env=EBBTIDE_BUILD={}", hasher.finish());
+    // A worker's orders and results have this format, so a build has only one version of it.
+    println!("cargo::rerun-if-changed={SCHEMA}");
+    hasher.write(&fs::read(SCHEMA)?);
+    println!("cargo::rustc-env=EBBTIDE_BUILD=build {:020}", hasher.finish());
     Ok(())
 }
 

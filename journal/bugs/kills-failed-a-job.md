@@ -28,7 +28,7 @@ offers more than it has would otherwise be starved for ever.
 
 A checkpoint is still given up after an upgrade, since no result may mix two engines' bits, and
 once its holders have been down for as long as computing it again takes, or for 30 minutes.
-`test_a_running_job_keeps_its_checkpoint` has the upgrade, and is expected to fail. To wait for holders without end would
+From 0.5.0 on, a job [keeps its build](../rolling-upgrades.md), and so its checkpoints. To wait for holders without end would
 let a machine that never returns hold up a job that can be computed again.
 
 A trial let this build resume from a checkpoint of 0.3.0. The job went on for over 2,000 steps, and then a worker panicked on an index,

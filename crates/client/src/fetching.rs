@@ -27,6 +27,7 @@ impl Client {
             drop(response);
             self.part(job, 0, patience).await
         })?;
+        self.learn_to_read(first.body())?;
         let len = first.headers().get(LENGTH_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
         let len = len.unwrap_or(first.body().len() as u64);
         let unreadable = |error| Error::Rejected(format!("job {job}: {error}"));

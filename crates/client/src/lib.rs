@@ -3,6 +3,7 @@
 mod digests;
 mod embedded;
 mod fetching;
+mod formats;
 mod grants;
 mod line;
 mod link;
@@ -21,11 +22,13 @@ pub use submission::{EncodedJob, Given, Submission};
 
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::local::Folder;
+use ebbtide_protocol::sealed::PROGRAM;
 use ebbtide_protocol::timeouts::{
     CLIENT_PATIENCE, FOLLOWING_PATIENCE, SALVAGE_PATIENCE, WATCH_INTERVAL,
 };
 use ebbtide_protocol::{
-    At, Change, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Verified, random,
+    At, CALIBRATION, Change, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Verified,
+    random,
 };
 use embedded::Embedded;
 use hyper::Method;
@@ -107,7 +110,10 @@ impl Client {
         settings: &[u8],
     ) -> Result<JobId> {
         let others = others.iter().map(|other| self.pack(other, true)).collect::<Result<_>>()?;
-        let job = self.pack(first, true)?.into_search(others, settings)?;
+        let lags = self.lags_in(&CALIBRATION, |it| it.calibration)?;
+        let older = lags.then(|| formats::for_last_release(&CALIBRATION, settings)).transpose()?;
+        let job =
+            self.pack(first, true)?.into_search(others, older.as_deref().unwrap_or(settings))?;
         Ok(self.post(&job, false, &mut |_| ControlFlow::Continue(()))?.job)
     }
 
@@ -182,7 +188,7 @@ impl Client {
     }
 
     fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<EncodedJob<'a>> {
-        let job = submission.encode(detached)?;
+        let job = submission.encode_for(detached, self.lags_in(&PROGRAM, |it| it.program)?)?;
         if let (Some(machines @ 2..), Some(_)) = (submission.layout.machines, &self.link.embedded) {
             return Err(Error::Refused(format!(
                 "{machines} machines were asked for, and the embedded cluster has one; \

@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 #[derive(Default)]
 pub struct Memo {
     program: OnceLock<(Arc<Hashed>, Vec<u8>)>,
+    older_program: OnceLock<Result<(Arc<Hashed>, Vec<u8>)>>,
     forecast: OnceLock<Option<Forecast>>,
     inputs: Mutex<BTreeMap<String, Arc<Hashed>>>,
     traffic: Mutex<Traffic>,
@@ -56,7 +57,7 @@ impl Memo {
     }
 
     pub fn forget_program(&mut self) {
-        (self.program, self.forecast) = Default::default();
+        (self.program, self.older_program, self.forecast) = Default::default();
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -68,6 +69,12 @@ impl Memo {
             let bytes = PROGRAM.encode(program);
             (self.hash(&bytes), bytes)
         })
+    }
+
+    pub(super) fn older_program(&self, newest: &[u8]) -> Result<&(Arc<Hashed>, Vec<u8>)> {
+        let older =
+            || crate::formats::for_last_release(&PROGRAM, newest).map(|it| (self.hash(&it), it));
+        self.older_program.get_or_init(older).as_ref().map_err(Clone::clone)
     }
 
     pub(super) fn forecast(&self, program: &ClassedProgram, options: &Options) -> Option<Forecast> {

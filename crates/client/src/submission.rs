@@ -85,6 +85,11 @@ impl<'a> EncodedJob<'a> {
 
 impl<'a> Submission<'a> {
     pub fn encode(&self, detached: bool) -> Result<EncodedJob<'a>> {
+        self.encode_for(detached, false)
+    }
+
+    /// If the cluster `lags`, the program is in the last release's format.
+    pub(crate) fn encode_for(&self, detached: bool, lags: bool) -> Result<EncodedJob<'a>> {
         let Self { program, inputs, options, layout, fresh, series, inputs_name, memo } = self;
         if options.max_recompute.is_nan() {
             return Err(Error::Rejected("max_recompute must be a number".into()));
@@ -105,11 +110,12 @@ impl<'a> Submission<'a> {
             Ok(((name.into(), spec), Content { name: format!("the input `{name}`"), hashed, body }))
         };
         let forecast = || memo.forecast(program, options);
-        let (((hashed, encoded), forecast), described) = rayon::join(
+        let ((newest, forecast), described) = rayon::join(
             || rayon::join(|| memo.program(program), forecast),
             || inputs.par_iter().map(describe).collect::<Result<(Vec<_>, Vec<_>)>>(),
         );
         let (specs, contents) = described?;
+        let (hashed, encoded) = if lags { memo.older_program(&newest.1)? } else { newest };
         let spec = Spec {
             program: hashed.digest.upload,
             ranks: program.ranks.len() as u32,

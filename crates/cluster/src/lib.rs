@@ -5,6 +5,7 @@
 
 mod ballast;
 mod bootstrap;
+mod builds;
 mod local;
 mod logs;
 mod multiplex;
@@ -21,6 +22,7 @@ pub use local::{LocalNode, down, up};
 use async_trait::async_trait;
 use ballast::{Ballast, Ballasted};
 use bootstrap::BootstrapFile;
+use builds::Builds;
 use bytes::Bytes;
 use ebbtide_contract::spare_memory;
 use ebbtide_controller::Log;
@@ -31,8 +33,8 @@ use ebbtide_protocol::credentials::{Credentials, FILE_NAME, port_of};
 use ebbtide_protocol::local::{Folder, announce, close_inherited_files};
 use ebbtide_protocol::orders::{Engine, Settings};
 use ebbtide_protocol::timeouts::{FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE};
-use ebbtide_protocol::{At, Capacity, Error, Result, random};
-use std::cell::Cell;
+use ebbtide_protocol::{At, Build, Capacity, Error, Result, random};
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
@@ -152,6 +154,7 @@ struct Process<'a> {
     /// Whether it does without its log in this life, since that has no room.
     lacks_room: Cell<bool>,
     ballast: Arc<Ballast>,
+    builds: OnceCell<Builds>,
     stop: CancellationToken,
 }
 
@@ -203,6 +206,7 @@ impl<'a> Process<'a> {
             has_failed,
             lacks_room,
             ballast,
+            builds: OnceCell::new(),
             stop,
         })
     }
@@ -354,8 +358,13 @@ impl<'a> Process<'a> {
         if self.options.cluster.is_some() {
             Storage(&self.folder).enrol(credentials)?;
         }
-        let disk = Arc::new(Ballasted(Storage(&self.folder).open_store()?, self.ballast.clone()));
         let Self { options, engine, .. } = *self;
+        let disk = Storage(&self.folder).open_store(options.cluster.is_some())?;
+        let disk = Arc::new(Ballasted(disk, self.ballast.clone()));
+        let builds = self.builds.get_or_init(|| match options.cluster {
+            Some(_) => Builds::keep_in(self.folder.path().join("builds"), engine.build),
+            None => Builds::only(engine.build),
+        });
         let settings = Settings {
             credentials: credentials.clone(),
             ip: self.listener.local_addr().at(&self.address)?.ip(),
@@ -370,7 +379,8 @@ impl<'a> Process<'a> {
             raft: raft.clone(),
             scratch: settings.scratch.clone(),
             raft_log: self.folder.raft_log(),
-            processes: processes::Launcher::new(&settings),
+            processes: processes::Launcher::new(settings),
+            builds: builds.clone(),
         };
         let bootstrap = self.bootstrap(credentials).map_or(Ok(None), |file| file.read())?;
         let declared = options.life.map(Declared::Life);
@@ -435,6 +445,7 @@ impl<'a> Process<'a> {
 }
 
 struct System {
+    builds: Builds,
     engine: Engine,
     network: network::Pool,
     raft: Handle,
@@ -478,12 +489,17 @@ impl Host for System {
         std::fs::read(&self.raft_log)
     }
 
-    fn build(&self) -> u64 {
-        self.engine.build
+    fn builds(&self) -> Vec<Build> {
+        self.builds.all()
     }
 
-    fn start_worker(&self) -> io::Result<WorkerLink> {
-        self.processes.start()
+    fn forget_build(&self, id: u32) {
+        self.builds.forget(id);
+    }
+
+    fn start_worker(&self, build: u32) -> io::Result<WorkerLink> {
+        let (executable, version) = self.builds.find(build)?;
+        self.processes.start(executable, version)
     }
 
     fn has_compiler(&self) -> bool {

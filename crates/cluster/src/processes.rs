@@ -1,4 +1,4 @@
-//! Workers as processes: this same program again, with a socket for its standard input.
+//! Workers as processes: this same program again or an earlier build of it, with a socket for its standard input.
 
 use bytes::Bytes;
 use ebbtide_node::WorkerLink;
@@ -11,16 +11,16 @@ use rustix::process::{Pid, Resource, Signal, WaitId, WaitIdOptions};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use tokio::process::{Child, Command};
 use tokio::sync::{mpsc, oneshot};
 
-type SpawnRequest = (UnixStream, oneshot::Sender<io::Result<Worker>>);
+type SpawnRequest = (PathBuf, UnixStream, oneshot::Sender<io::Result<Worker>>);
 
 pub struct Launcher {
     requests: std::sync::mpsc::Sender<SpawnRequest>,
-    settings: Bytes,
+    settings: Settings,
 }
 
 /// Dropping it kills the process, and any compiler that it has started.
@@ -68,27 +68,30 @@ impl Drop for Worker {
 }
 
 impl Launcher {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: Settings) -> Self {
         let (requests, queue) = std::sync::mpsc::channel::<SpawnRequest>();
         let runtime = tokio::runtime::Handle::current();
         // A worker is killed when the thread that started it ends, so one lasting thread does that.
         std::thread::spawn(move || {
             let _context = runtime.enter();
-            queue.into_iter().for_each(|(socket, reply)| _ = reply.send(spawn(socket)));
+            queue
+                .into_iter()
+                .for_each(|(path, socket, reply)| _ = reply.send(spawn(&path, socket)));
         });
-        Self { requests, settings: wire::encode(settings) }
+        Self { requests, settings }
     }
 
-    pub fn start(&self) -> io::Result<WorkerLink> {
+    /// The worker speaks in this `version`.
+    pub fn start(&self, executable: PathBuf, version: u32) -> io::Result<WorkerLink> {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         let socket = tokio::net::UnixStream::from_std(ours)?;
         let (reply, spawned) = oneshot::channel();
         self.requests
-            .send((theirs, reply))
+            .send((executable, theirs, reply))
             .map_err(|_| io::Error::other("the node is stopping"))?;
         let ((orders, to_send), (received, events)) = (mpsc::unbounded_channel(), mpsc::channel(1));
-        let settings = self.settings.clone();
+        let settings = (version, wire::encode_in(version, &self.settings));
         tokio::spawn(async move {
             match spawned.await {
                 Ok(Ok(mut worker)) => {
@@ -109,9 +112,8 @@ impl Launcher {
     }
 }
 
-fn spawn(socket: UnixStream) -> io::Result<Worker> {
-    // Through /proc, so that it is this very build even if the file has been replaced.
-    let mut command = Command::new("/proc/self/exe");
+fn spawn(executable: &Path, socket: UnixStream) -> io::Result<Worker> {
+    let mut command = Command::new(executable);
     command.arg0(std::env::args_os().next().unwrap_or_default()).arg("worker");
     command.stdin(OwnedFd::from(socket)).stdout(Stdio::null()).kill_on_drop(true);
     command.spawn().map(Worker)
@@ -120,7 +122,7 @@ fn spawn(socket: UnixStream) -> io::Result<Worker> {
 /// Returns when either side has gone.
 async fn relay(
     socket: tokio::net::UnixStream,
-    settings: Bytes,
+    (version, settings): (u32, Bytes),
     mut orders: mpsc::UnboundedReceiver<Order>,
     events: mpsc::Sender<Event>,
     memory_kills: impl Fn() -> Option<u64>,
@@ -130,7 +132,7 @@ async fn relay(
     let send = async {
         write_frame(&mut to, &settings).await?;
         while let Some(order) = orders.recv().await {
-            let frame = wire::encode(&order);
+            let frame = wire::encode_in(version, &order);
             match limits::check_frame(&frame) {
                 Ok(()) => write_frame(&mut to, &frame).await?,
                 Err(refusal) => _ = events.send(Event::Failed(refusal)).await,
@@ -205,7 +207,8 @@ mod tests {
         let ((_orders, to_send), (received, mut events)) =
             (mpsc::unbounded_channel(), mpsc::channel(1));
         let count = Cell::new(Some(7));
-        relay(ours, Bytes::new(), to_send, received, || count.replace(after), &mut worker).await;
+        relay(ours, (0, Bytes::new()), to_send, received, || count.replace(after), &mut worker)
+            .await;
         matches!(events.recv().await, Some(Event::OutOfMemory))
     }
 
@@ -236,7 +239,7 @@ mod tests {
             }
             Some(u64::from(looks.get() >= 2))
         };
-        let ended = relay(ours, Bytes::new(), to_send, received, kills, &mut worker);
+        let ended = relay(ours, (0, Bytes::new()), to_send, received, kills, &mut worker);
         tokio::time::timeout(40 * PULSE_INTERVAL, ended).await.expect("it looks too seldom");
         events.recv().await
     }

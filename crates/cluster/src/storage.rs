@@ -82,9 +82,10 @@ impl Storage<'_> {
         Ok(credentials)
     }
 
-    pub fn open_store(&self) -> Result<FileDisk> {
+    pub fn open_store(&self, is_among_others: bool) -> Result<FileDisk> {
         let disk = Storage(&Folder::create(&self.0.path().join("store"))?).disk()?;
-        stored::claim(&disk).needed_at(self.0)?;
+        let claim = if is_among_others { stored::claim_among_others } else { stored::claim };
+        claim(&disk).needed_at(self.0)?;
         Ok(disk)
     }
 

@@ -9,7 +9,7 @@ use super::roster::RosterDelta;
 use super::schedule::SoftState;
 use super::transcription::LONE_RECEIPT;
 use super::voters::GroupState;
-use super::{Bulletin, Controller, MoveReason, Raft};
+use super::{Bulletin, Controller, MoveReason, Raft, upgrades};
 use crate::metrics::METRICS;
 use bytes::Bytes;
 use ebbtide_contract::Progress;
@@ -225,6 +225,8 @@ pub struct View {
     pub handing_over: bool,
     /// Whether a shared folder's controller is leaving, after which every node starts afresh.
     pub is_ending: bool,
+    /// The builds whose executables the node may delete.
+    pub unneeded: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -248,6 +250,8 @@ impl Allocation {
 pub struct Allocation {
     pub job: JobId,
     pub spec: Spec,
+    /// That of all its workers.
+    pub build: u32,
     /// The inputs in name order, then the program.
     pub blobs: Vec<Blob>,
     pub seats: Vec<Seat>,
@@ -468,6 +472,8 @@ impl Controller {
                             || soft_state.detector.has_heard(member.boot)),
                     controller: voters.contains(&member.id),
                     leader: member.id == self.log.id(),
+                    builds: member.builds.iter().map(|build| build.id).collect(),
+                    cluster_build: ledger.notices.build.map(|build| build.id),
                 };
                 wire::encode(&ledger.members.values().map(machine).collect::<Vec<_>>())
             }
@@ -647,7 +653,10 @@ impl Controller {
         _ = timeout(at_most, self.ledger.subscribe().wait_for(until)).await;
     }
 
-    async fn beat(&self, beat: Beat) -> Result<View> {
+    async fn beat(&self, mut beat: Beat) -> Result<View> {
+        upgrades::check_version(&self.ledger.borrow(), &beat.member)?;
+        // The leader's own has not travelled, and must be found as it was logged.
+        beat.member = ebbtide_protocol::stored::as_all_know_it(beat.member)?;
         let boot = beat.member.boot;
         self.note_strays(&beat.member.address, &beat.transcripts);
         self.hear_witness(&beat);
@@ -711,6 +720,7 @@ impl Controller {
             self.node.has_shared_disk() && me.is_some_and(|me| soft_state.is_leaving(me.boot));
         Ok(View {
             is_ending,
+            unneeded: if is_sure { upgrades::unneeded(&ledger, &beat.member) } else { [].into() },
             is_sure,
             stamp: ledger.stamp,
             committed,
@@ -789,6 +799,7 @@ fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch, heard: &Soft
     Role::Lead(Box::new(Allocation {
         job: id,
         spec: job.spec.clone(),
+        build: job.build(),
         blobs: job.spec.uploads().map(blob).collect(),
         seats: epoch.seats.iter().map(Seat::as_used).collect(),
         resume: epoch.resume.clone(),

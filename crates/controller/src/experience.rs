@@ -3,8 +3,8 @@
 use super::EpochStatus;
 use super::ledger::{Epoch, Stamp};
 use ebbtide_contract::Corrections;
+use ebbtide_protocol::Spec;
 use ebbtide_protocol::timeouts::{EXPERIENCE_KEPT, SPEEDS_WATCHED, Ticks};
-use ebbtide_protocol::{Spec, wire};
 use ebbtide_store::Hash;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -108,9 +108,9 @@ impl RunTimes {
 
 /// The forecast is the client's word, so it is part of the name: a wrong one teaches only of itself.
 fn program(spec: &Spec) -> Hash {
-    Hash::of(&wire::encode(&(
+    ebbtide_protocol::stored::name_of(&(
         spec.program,
         &spec.options,
         spec.forecast.as_ref().map(|it| it.work_s as f32),
-    )))
+    ))
 }

@@ -345,7 +345,15 @@ mod tests {
         let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Sse2 };
         for id in 1..=1000 {
             let address = format!("{id}:1");
-            let member = Member { id, boot: id, address, capacity, down_since: None, zone: None };
+            let member = Member {
+                id,
+                boot: id,
+                address,
+                capacity,
+                down_since: None,
+                zone: None,
+                builds: Vec::new(),
+            };
             ledger.apply(id, Command::Join(member)).unwrap();
         }
         ledger

@@ -174,6 +174,14 @@ impl Ledger {
             Command::Mark => {}
             Command::Doubt => self.doubted = now,
             Command::Lapse(members) => self.lapse(&members),
+            Command::Upgrade(build) => {
+                (self.notices.build, self.members_stamp) = (Some(build), now)
+            }
+            Command::Rebuild(id, build) => {
+                if let Some(job @ Job { state: State::Queued, .. }) = self.jobs.get_mut(&id) {
+                    job.rebuilt = Some(build);
+                }
+            }
             Command::BeginLife(life) => self.begin_life(life),
             Command::TakeIn(merged) => self.take_in(*merged)?,
             Command::RestoreRights(rights) => self.restore_undated_rights(rights),

@@ -40,6 +40,7 @@ mod tests;
 mod transcript;
 mod transcription;
 mod turnstile;
+mod upgrades;
 mod vigil;
 mod voters;
 mod witnesses;
@@ -64,7 +65,8 @@ use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, QUORUM_PATIENCE, REJOIN_GRACE, ROUND_INTERVAL, SURVEY_INTERVAL,
 };
 use ebbtide_protocol::tokens::Bearer;
-use ebbtide_protocol::{Error, Result};
+use ebbtide_protocol::{Error, JobId, Result, Status, stored};
+use ebbtide_store::{Blob, Fate, Group};
 use ledger::{Applied, Command, Ledger, Life, NodeId, Stamp};
 use openraft::BasicNode;
 use openraft::storage::RaftLogStorage;
@@ -86,6 +88,34 @@ ebbtide_protocol::stored_roots! {
     "catalogue of a backup": ledger::Catalogue,
     "rights of a backup": ledger::Rights,
     "piece of a transcript": transcript::Piece,
+    "proposal": Proposal,
+    "member": ledger::Member,
+}
+
+ebbtide_protocol::messages! {
+    "view": View,
+    "outcome of a command": Applied,
+    "fates": Vec<(Group, Fate)>,
+    "fates with a stamp": (Vec<(Group, Fate)>, Stamp),
+    "groups": Option<Vec<Group>>,
+    "reservations": Option<Vec<ledger::Reservation>>,
+    "revocations": ebbtide_protocol::tokens::Revoked,
+    "removals": (Vec<JobId>, Stamp),
+    "prospect": Option<ledger::Prospect>,
+    "status": Status,
+    "statuses": Vec<Status>,
+    "machines": Vec<ebbtide_protocol::Machine>,
+    "users": ebbtide_protocol::Users,
+    "blob": Blob,
+    "result's blob": Option<Blob>,
+    "ledger": Ledger,
+    "page": ledger::Page,
+    "fitness": handover::Fitness,
+    "status of Raft": RaftStatus,
+    "answer to entries": raft::Appended,
+    "vote": openraft::raft::VoteResponse<raft::Types>,
+    "answer to a snapshot": openraft::raft::SnapshotResponse<raft::Types>,
+    "answer to a transfer": openraft::raft::TransferLeaderResponse<raft::Types>,
 }
 
 pub struct Controller {
@@ -342,6 +372,8 @@ impl Controller {
         let era = Some(self.transcription.borrow().era).filter(|&era| era > 0);
         let era = Some(era.ok_or_else(Error::no_leader)?);
         let proposal = Proposal { stamp, command, by, era, edition: Some(Default::default()) };
+        // Or controllers of the last release would apply another command than this one does.
+        let proposal = stored::as_all_know_it(proposal)?;
         let written = with_quorum(self.raft()?.client_write(proposal));
         let applied = written.await?.data?;
         news.inspect(|command| telemetry::note(command, &applied, &self.ledger.borrow()));

@@ -212,7 +212,7 @@ fn change(
 
 fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Size<'a>> {
     let (spec, ranks) = (&job.spec, job.spec.ranks as usize);
-    let mut offers = without_blamed(offers, &job.blames);
+    let mut offers = without_blamed(offers.iter().filter(|it| it.member.may_run(job)), &job.blames);
     // A job that lacks memory tries them all the same, since it may need nothing of their disks.
     let full = offers.iter().filter(|offer| offer.is_full).count();
     let spares_full = (1..offers.len()).contains(&full) && job.shortages().next().is_none();
@@ -358,14 +358,17 @@ fn worthwhile(
 }
 
 /// Leaves out the stragglers, and one end of every link that has failed the job, but never all.
-fn without_blamed<'a>(offers: &'a [Offer], blames: &[(Boot, Boot)]) -> Vec<&'a Offer<'a>> {
+fn without_blamed<'a>(
+    offers: impl Iterator<Item = &'a Offer<'a>>,
+    blames: &[(Boot, Boot)],
+) -> Vec<&'a Offer<'a>> {
     let (mut guilt, mut foes) = (BTreeMap::<Boot, usize>::new(), BTreeSet::new());
     for &(by, on) in blames {
         *guilt.entry(by).or_default() += 1;
         *guilt.entry(on).or_default() += 2;
         foes.extend([(by, on), (on, by)]);
     }
-    let mut ranked: Vec<_> = offers.iter().collect();
+    let mut ranked: Vec<_> = offers.collect();
     ranked.sort_by_cached_key(|offer| guilt.get(&offer.member.boot));
     let mut kept: Vec<&Offer> = Vec::new();
     for offer in ranked {

@@ -319,7 +319,7 @@ pub enum Message {
 
 /// An [`AppendResult`] in a form that can travel.
 #[derive(Serialize, Deserialize)]
-enum Appended {
+pub enum Appended {
     UpTo(Option<LogId>),
     Conflict(LogId),
     HigherVote(Vote),
@@ -350,7 +350,9 @@ pub async fn receive(
     message: Message,
     offer: impl FnOnce(Box<Whole>),
 ) -> Result<Bytes> {
-    fn reply(result: Result<impl Serialize, impl fmt::Display>) -> Result<Bytes> {
+    fn reply(
+        result: Result<impl wire::Message<super::Messages>, impl fmt::Display>,
+    ) -> Result<Bytes> {
         result.map(|reply| wire::encode(&reply)).map_err(Error::unavailable)
     }
     match message {

@@ -100,7 +100,15 @@ mod tests {
     fn join(id: NodeId, host: u64) -> Command {
         let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Sse2 };
         let address = format!("{host}:1");
-        Command::Join(Member { id, boot: id, address, capacity, down_since: None, zone: None })
+        Command::Join(Member {
+            id,
+            boot: id,
+            address,
+            capacity,
+            down_since: None,
+            zone: None,
+            builds: Vec::new(),
+        })
     }
 
     #[test]

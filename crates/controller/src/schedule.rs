@@ -59,6 +59,7 @@ pub struct SoftState {
     store_status: BTreeMap<Boot, StoreStatus>,
     pub queue: Queue,
     turns: searches::Turns,
+    upgrades: super::upgrades::Upgrades,
     pub losses: super::losses::Losses,
     pub searches: super::archive::Searches,
     pub epoch_status: BTreeMap<Stamp, EpochStatus>,
@@ -225,6 +226,10 @@ impl SoftState {
         {
             return vec![command];
         }
+        let upgrades = self.upgrades.decide(self.detector.now, ledger, self.has_shared_disk);
+        if !upgrades.is_empty() {
+            return upgrades;
+        }
         let wanted = |id, job: &Job| job.spec.detached || self.attended.contains_key(id);
         let mut queue = Vec::new();
         for (id, job) in &ledger.jobs {
@@ -311,6 +316,10 @@ impl SoftState {
             let has_looked = cause == Some(Cause::InputsAway { as_of: ledger.members_stamp });
             let pause = if has_looked { INPUTS_SOUGHT } else { backoff(job) };
             if waited < pause || (hopeless && !impatient.contains(&id)) {
+                continue;
+            }
+            if !offers.is_empty() && !offers.iter().any(|offer| offer.member.may_run(job)) {
+                self.waits.insert(id, "waiting for a machine that has its build".into());
                 continue;
             }
             if awaits_larger(job, &offers) {

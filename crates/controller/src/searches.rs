@@ -76,6 +76,7 @@ impl Turns {
         let victims = ready.iter().find_map(|&(.., job)| {
             let ways = offers
                 .iter()
+                .filter(|offer| offer.member.may_run(job))
                 .filter_map(|offer| victims(ledger, job, offer, &running, &held, counts.clone()));
             let cost =
                 |way: &Vec<Running>| (way.iter().filter(|it| counts[it.0] == 1).count(), way.len());
@@ -124,8 +125,10 @@ fn begin(
         let why = format!("the search needs {needed} of one machine, and the largest has {most}");
         return Some(Command::Stop(id, Error::Refused(why)));
     }
-    let has_room =
-        |it: &&Offer| fits(memory_bytes, it, held.get(&it.member.boot).copied().unwrap_or(0), 0);
+    let has_room = |it: &&Offer| {
+        it.member.may_run(job)
+            && fits(memory_bytes, it, held.get(&it.member.boot).copied().unwrap_or(0), 0)
+    };
     let Offer { member, .. } = offers.iter().filter(has_room).max_by_key(|offer| {
         let is_blamed = job.blames.iter().any(|&(_, on)| on == offer.member.boot);
         (!is_blamed, !offer.is_full, offer.free.memory_bytes)

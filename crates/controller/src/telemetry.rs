@@ -35,6 +35,8 @@ pub fn note(command: &Command, applied: &Applied, ledger: &Ledger) {
         (Command::Join(member), _) => {
             info!(event = "machine_up", machine = member.address, cores = member.capacity.cores);
         }
+        (Command::Upgrade(build), _) => info!(event = "cluster_upgraded", build = build.id),
+        (Command::Rebuild(job, build), _) => warn!(event = "job_given_another_build", %job, build),
         (Command::CarryDrain(machine), _) => warn!(event = "drain_carried", machine),
         (Command::Down(boot), _) => {
             METRICS.machines_lost.inc();

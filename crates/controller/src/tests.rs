@@ -46,7 +46,15 @@ fn spec(ranks: u32) -> Spec {
 
 fn member(boot: Boot, cores: usize, memory_bytes: u64) -> Member {
     let capacity = Capacity { cores, memory_bytes, vectors: Vectors::Avx2 };
-    Member { id: boot, boot, address: boot.to_string(), capacity, down_since: None, zone: None }
+    Member {
+        id: boot,
+        boot,
+        address: boot.to_string(),
+        capacity,
+        down_since: None,
+        zone: None,
+        builds: Vec::new(),
+    }
 }
 
 impl Ledger {

@@ -84,6 +84,7 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .route("/v1/jobs/{job}", get(status).delete(cancel))
         .route("/v1/jobs/{job}/copies", get(copies))
         .route("/v1/machines", get(machines))
+        .route("/v1/formats", get(formats))
         .route("/v1/users", get(users))
         .route("/v1/revoked/{user}", get(revoked))
         .route("/v1/tokens/{user}", post(grant).layer(Extension(keys.clone())))
@@ -260,6 +261,10 @@ async fn salvage(
     node.salvage(&user.0, nodes.split_terminator(',').map(String::from).collect(), for_good)
         .await
         .map(Json)
+}
+
+async fn formats(node: Served) -> Result<Json<ebbtide_protocol::http::Formats>> {
+    node.formats().await.map(Json)
 }
 
 async fn machines(node: Served) -> Result<Json<Vec<ebbtide_protocol::Machine>>> {

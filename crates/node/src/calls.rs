@@ -57,9 +57,10 @@ pub enum Request {
     Fitness(Vec<String>),
     Leader(LeaderRequest),
     HasCompiler,
-    Build(Bytes, Vectors),
+    /// These two begin with the job's build.
+    Build(u32, Bytes, Vectors),
     /// Gives the compiled job, or `None` if anything goes wrong.
-    Compile(ebbtide_protocol::orders::Compilation),
+    Compile(u32, ebbtide_protocol::orders::Compilation),
     Shelf(store::Request),
     /// The lead numbers the tasks that must not be done twice.
     WorkerGroup {
@@ -87,7 +88,7 @@ impl Request {
             Self::Logged
             | Self::Load(_)
             | Self::Build(..)
-            | Self::Compile(_)
+            | Self::Compile(..)
             | Self::Shelf(_)
             | Self::WorkerGroup { .. } => Lane::Bulk,
             // Most of an idle node's work. It is neither held nor given up, and costs less alone.
@@ -173,8 +174,9 @@ impl Calls {
         if envelope.to == self.address {
             return Ok(node.answer(envelope).await);
         }
-        let reply = self.transmit(&envelope).await;
-        wire::decode(&reply.at(format_args!("node {}", envelope.to))?)?
+        let reply = self.transmit(&envelope).await.at(format_args!("node {}", envelope.to))?;
+        node.note_if_outdated(&envelope.to, &reply);
+        wire::decode(&reply)?
     }
 }
 

@@ -8,10 +8,10 @@ use super::epoch_error::EpochError;
 use bytes::Bytes;
 use ebbtide_controller::ledger::DURABLE_COPIES;
 use ebbtide_protocol::orders::{Compilation, Compiled, check_room_to_compile};
+use ebbtide_protocol::stored::name_of;
 use ebbtide_protocol::timeouts::COMPILED_SILENCE;
 use ebbtide_protocol::{Spec, Vectors, wire};
 use ebbtide_store::{Blob, Copies, Hash, RESERVE_BYTES, blocking};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinHandle;
 
@@ -23,6 +23,7 @@ pub struct Entries<'a> {
     pub node: &'a Node,
     pub spec: &'a Spec,
     pub program: Blob,
+    pub build: u32,
     /// As in a [`Compilation`].
     pub is_careful: bool,
 }
@@ -46,7 +47,7 @@ impl Entries<'_> {
         let (goal, fuses) = (options.goal.clone(), options.compiled);
         let (ranks, is_careful) = (*ranks, self.is_careful);
         let compilation = Compilation { program, ranks, goal, fuses, is_careful };
-        let compiled = self.node.compile(compilation).await?;
+        let compiled = self.node.compile(self.build, compilation).await?;
         let keeping = self.keep(None, &compiled);
         Ok((compiled, Some(keeping)))
     }
@@ -55,7 +56,7 @@ impl Entries<'_> {
         if let Some(kernels) = self.pull(Some(vectors)).await {
             return Ok(kernels);
         }
-        let kernels = self.node.build(&job.source, vectors).await?;
+        let kernels = self.node.build(self.build, &job.source, vectors).await?;
         self.keep(Some(vectors), &kernels);
         Ok(kernels)
     }
@@ -63,8 +64,8 @@ impl Entries<'_> {
     /// Of the job, or of its kernels for some processors.
     fn name(&self, vectors: Option<Vectors>) -> Hash {
         let Spec { program, ranks, options, .. } = self.spec;
-        let compilation = (self.node.host.build(), program, ranks, &options.goal, options.compiled);
-        Hash::of(&wire::encode(&(compilation, self.is_careful, vectors)))
+        let compilation = (self.build, program, ranks, &options.goal, options.compiled);
+        name_of(&(compilation, self.is_careful, vectors))
     }
 
     async fn pull<T: DeserializeOwned>(&self, vectors: Option<Vectors>) -> Option<T> {
@@ -75,7 +76,11 @@ impl Entries<'_> {
     }
 
     /// In a task of its own, so that no epoch waits for it, and none ends it.
-    fn keep(&self, vectors: Option<Vectors>, entry: &impl Serialize) -> JoinHandle<()> {
+    fn keep(
+        &self,
+        vectors: Option<Vectors>,
+        entry: &impl wire::Message<crate::messages::Messages>,
+    ) -> JoinHandle<()> {
         let (store, disk) = (self.node.store.clone(), self.node.disk.clone());
         let (group, name) = (self.program.group, self.name(vectors));
         let (bytes, copies) = (wire::encode(entry), Copies { required: 1, wanted: DURABLE_COPIES });

@@ -20,39 +20,48 @@ impl Node {
     /// Most nodes have a compiler and looking for it takes time, so this one tries first.
     pub(super) async fn build(
         &self,
+        build: u32,
         source: &Bytes,
         vectors: Vectors,
     ) -> Result<Bytes, EpochError> {
-        let here = self.build_here(source.clone(), vectors).await;
+        let here = self.build_here(build, source.clone(), vectors).await;
         let Err(EpochError::Fatal(Error::Rejected(why))) = &here else { return here };
         if self.has_compiler() {
             return here.map_err(EpochError::doubted);
         }
         let membership = self.membership();
         let away = |reason| EpochError::setback(membership.unanswered(), reason);
-        let other = match self.node_with_compiler().await {
+        let other = match self.node_with_compiler(build).await {
             Ok(Some(other)) => other,
             Ok(None) => return here,
             Err(silence) => return Err(away(format!("waiting, since {silence}, and {why}"))),
         };
         tracing::info!(event = "compiler_borrowed", machine = other);
-        let reply = self.delegate(&other, Request::Build(source.clone(), vectors)).await;
+        let reply = self.delegate(&other, Request::Build(build, source.clone(), vectors)).await;
         reply.map_err(|error| away(format!("cannot compile: {error}")))?
     }
 
     /// Another node's failure is not passed on, since it may be that node's own.
-    pub(super) async fn compile(&self, compilation: Compilation) -> Result<Compiled, EpochError> {
+    pub(super) async fn compile(
+        &self,
+        build: u32,
+        compilation: Compilation,
+    ) -> Result<Compiled, EpochError> {
         if let Some(other) = self.stand_in()
             && let Ok(Some(job)) =
-                self.delegate(&other, Request::Compile(compilation.clone())).await
+                self.delegate(&other, Request::Compile(build, compilation.clone())).await
         {
             return Ok(job);
         }
-        self.compile_here(compilation).await
+        self.compile_here(build, compilation).await
     }
 
-    pub(super) async fn compile_here(&self, it: Compilation) -> Result<Compiled, EpochError> {
-        match WorkerProcess::start(&*self.host, Order::Compile(it))?.answer().await? {
+    pub(super) async fn compile_here(
+        &self,
+        build: u32,
+        it: Compilation,
+    ) -> Result<Compiled, EpochError> {
+        match WorkerProcess::start(&*self.host, build, Order::Compile(it))?.answer().await? {
             Event::Compiled(compiled) => Ok(compiled),
             _ => Err(EpochError::out_of_turn()),
         }
@@ -83,10 +92,14 @@ impl Node {
 
     pub(super) async fn build_here(
         &self,
+        build: u32,
         source: Bytes,
         vectors: Vectors,
     ) -> Result<Bytes, EpochError> {
-        match WorkerProcess::start(&*self.host, Order::Build(source, vectors))?.answer().await? {
+        match WorkerProcess::start(&*self.host, build, Order::Build(source, vectors))?
+            .answer()
+            .await?
+        {
             Event::Built(kernels) => Ok(kernels),
             _ => Err(EpochError::out_of_turn()),
         }
@@ -97,8 +110,9 @@ impl Node {
     }
 
     /// Gives `None` only if every member has said no.
-    async fn node_with_compiler(&self) -> Result<Option<String>> {
-        let members = self.known.borrow().roster.members.clone();
+    async fn node_with_compiler(&self, build: u32) -> Result<Option<String>> {
+        let mut members = self.known.borrow().roster.members.clone();
+        members.retain(|member| member.has_build(build));
         let ask = |address: String, is_down: bool| async move {
             if is_down {
                 return Err(Error::Unavailable(format!("node {address} is down")));

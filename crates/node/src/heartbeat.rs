@@ -77,8 +77,11 @@ impl Node {
                 answer = self.try_leader(&leader, LeaderRequest::Beat(beat), patience) => answer,
             };
             match answer {
-                Ok(view) => {
+                Ok::<View, _>(view) => {
+                    view.unneeded.iter().for_each(|&build| self.host.forget_build(build));
                     self.obey(view, asked);
+                    let build = self.known.borrow().roster.notices.build;
+                    self.follow_version(build.map(|build| build.version));
                     self.reopen_shelf();
                     self.note_leavers();
                     joined.get_or_insert(asked);

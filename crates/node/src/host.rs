@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_controller::Log;
 use ebbtide_protocol::orders::{Event, Order};
-use ebbtide_protocol::{At, Capacity, Result};
+use ebbtide_protocol::{At, Build, Capacity, Result};
 use ebbtide_store::Disk;
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -49,9 +49,11 @@ pub trait Host: Send + Sync {
     }
     /// The bytes of the Raft log's file.
     fn read_log(&self) -> io::Result<Vec<u8>>;
-    /// That of the engine in the node's own executable.
-    fn build(&self) -> u64;
-    fn start_worker(&self) -> io::Result<WorkerLink>;
+    /// Those that it can start workers of, its own first. They stay the same while the node runs.
+    fn builds(&self) -> Vec<Build>;
+    /// The node's next start will be without this one.
+    fn forget_build(&self, id: u32);
+    fn start_worker(&self, build: u32) -> io::Result<WorkerLink>;
     fn has_compiler(&self) -> bool {
         true
     }

@@ -119,7 +119,8 @@ impl Identity {
         let former = Former { address: written.address.clone(), id, boot, was_drained };
         let kept = written.life.or(log.and_then(Log::life));
         let found = match kept {
-            Some((format, life)) if format == stored::SCHEMA.version() => life,
+            // Its cluster may be running still, with the same log.
+            Some((format, life)) if stored::is_spoken(format) => life,
             Some((_, life)) => life.next(false),
             None => Life::after_a_release(has_file),
         };
@@ -362,7 +363,7 @@ impl Node {
 
     /// The log's head is a second copy.
     pub(super) fn bind_life(&self, log: &Log) -> io::Result<()> {
-        log.set_life((stored::SCHEMA.version(), self.life()))
+        log.set_life((stored::version(), self.life()))
     }
 
     /// If the log has just been renewed, nothing else says which member this folder was.
@@ -396,7 +397,7 @@ impl Node {
                 (allegiance.address, allegiance.former_id) = (Some(self.me.address.clone()), None);
             }
             let mut now = self.identity.allegiance.lock().unwrap().clone();
-            now.life = now.ledger.map(|_| (stored::SCHEMA.version(), self.life()));
+            now.life = now.ledger.map(|_| (stored::version(), self.life()));
             if let Some(log) = self.any_log().filter(|_| !self.shared_disk) {
                 _ = self.bind_life(log);
             }

@@ -100,7 +100,7 @@ impl Node {
             return;
         }
         let lead = Lead {
-            node: NodeView::new(self.clone()),
+            node: NodeView::new(self.clone(), allocation.build),
             worker_group: worker_group.clone(),
             seat_statuses: watch::Sender::new(vec![SeatStatus::default(); allocation.seats.len()]),
             turns: AtomicU64::new(0),
@@ -264,7 +264,7 @@ impl Lead {
             Task::Start(Box::new(Start { vectors, portions, resume, writers }))
         };
         let (ports, ..) = futures::try_join!(
-            self.ask_all::<Vec<u16>>(|seat| Task::Spawn(portions[seat].len())),
+            self.ask_all::<Vec<u16>>(|seat| Task::Spawn(self.node.build(), portions[seat].len())),
             self.ask_all::<()>(start),
             self.deliver_inputs(&portions),
             self.ask_all::<()>(|_| Task::Configure(configs.clone())),

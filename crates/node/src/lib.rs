@@ -26,6 +26,7 @@ mod lead;
 mod leader;
 mod leaving;
 mod life;
+mod messages;
 mod moving;
 mod neighbours;
 mod permits;
@@ -39,6 +40,7 @@ mod spool;
 mod stopwatch;
 mod tree;
 mod unlisted;
+mod upgrades;
 mod upkeep;
 mod upload_parts;
 mod upload_proofs;
@@ -50,6 +52,7 @@ pub use calls::Request;
 pub use founding::BootstrapRecord;
 pub use host::{Host, Lane, ScratchFile, Setup, Unnamed, WorkerLink};
 pub use life::Declared;
+pub use messages::Messages;
 pub use permits::Permit;
 pub use tree::FAN_OUT;
 pub use uploads::check_room;
@@ -115,6 +118,8 @@ pub struct Node {
     caches: caches::Caches,
     revocations: revocations::Revocations,
     farewells: farewells::Farewells,
+    /// Whether it has said that the others speak a newer version.
+    is_outdated: std::sync::atomic::AtomicBool,
 }
 
 /// What this node has heard from the leader.
@@ -209,7 +214,15 @@ impl Node {
                 store: Store::new(Arc::new(calls.clone()), address.clone()),
                 shelf,
                 transcripts,
-                me: Member { id, boot, address, capacity, down_since: None, zone },
+                me: Member {
+                    id,
+                    boot,
+                    address,
+                    capacity,
+                    down_since: None,
+                    zone,
+                    builds: host.builds(),
+                },
                 known: watch::Sender::new(Known { record, ..Known::default() }),
                 leader: watch::Sender::default(),
                 leaving: watch::Sender::new(false),
@@ -223,6 +236,7 @@ impl Node {
                 caches: Default::default(),
                 revocations,
                 farewells: Default::default(),
+                is_outdated: false.into(),
                 host,
                 founders,
                 voters,
@@ -287,7 +301,11 @@ impl Node {
 
     /// Answers another node.
     pub async fn serve(&self, request: Bytes) -> Bytes {
-        let reply = async { Ok::<_, Error>(self.answer(wire::decode(&request)?).await) };
+        let reply = async {
+            let envelope = wire::decode(&request)?;
+            self.follow_caller(&request, &envelope);
+            Ok::<_, Error>(self.answer(envelope).await)
+        };
         let reply = wire::encode(&reply.await);
         METRICS.bytes_served.with_label_values(&["in"]).inc_by(request.len() as u64);
         METRICS.bytes_served.with_label_values(&["out"]).inc_by(reply.len() as u64);
@@ -343,8 +361,12 @@ impl Node {
             }
             Request::Fitness(nodes) => Ok(wire::encode(&controller()?.fitness(&nodes).await)),
             Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),
-            Request::Build(source, isa) => Ok(wire::encode(&self.build_here(source, isa).await)),
-            Request::Compile(it) => Ok(wire::encode(&self.compile_here(it).await.ok())),
+            Request::Build(build, source, isa) => {
+                Ok(wire::encode(&self.build_here(build, source, isa).await))
+            }
+            Request::Compile(build, it) => {
+                Ok(wire::encode(&self.compile_here(build, it).await.ok()))
+            }
             Request::Shelf(request) => {
                 Ok(wire::encode(&self.shelf.in_turn(request, Shelf::serve_peer, DISK_HUNG).await))
             }
@@ -452,11 +474,4 @@ impl Node {
             }
         }
     }
-}
-
-#[test]
-fn stored_types_agree_with_their_schema() {
-    let audit = ebbtide_persist::audit::Audit::new(&stored::SCHEMA);
-    let audit = Roots::audit(ebbtide_controller::Roots::audit(stored::Roots::audit(audit)));
-    audit.assert_passes(concat!(env!("CARGO_MANIFEST_DIR"), "/../protocol"));
 }

@@ -8,8 +8,9 @@ use super::worker_process::WorkerProcess;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::{Applied, Command, Prospect};
 use ebbtide_protocol::orders::{Event, Order, Room};
+use ebbtide_protocol::stored::name_of;
 use ebbtide_protocol::timeouts::{LEADING_HOLD, PREPARING_PATIENCE, SCREENING_PATIENCE};
-use ebbtide_protocol::{Error, JobId, Memory, Result, Spec, Stage, wire};
+use ebbtide_protocol::{Error, JobId, Memory, Result, Spec, Stage};
 use ebbtide_store::{Blob, Hash};
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use std::collections::VecDeque;
@@ -88,14 +89,15 @@ impl Node {
         room: Room,
         disk_bytes: u64,
     ) -> Verdict {
-        let terms = Hash::of(&wire::encode(&(spec.program, spec.ranks, &room)));
+        let terms = name_of(&(spec.numerics, spec.program, spec.ranks, &room));
         let Screening { turns, passed } = &self.screening;
         let passed_as = || passed.lock().unwrap().iter().find(|pass| pass.0 == terms).map(|p| p.1);
         let _turn = OptionFuture::from(passed_as().is_none().then(|| turns.acquire())).await;
         if let Some(result_bytes) = passed_as() {
             return Ok(result_bytes);
         }
-        let entries = Entries { node: &self, spec: &spec, program, is_careful: false };
+        let build = spec.numerics;
+        let entries = Entries { node: &self, spec: &spec, program, build, is_careful: false };
         let (job, keeping) = match entries.compiled().await {
             Ok(compiled) => compiled,
             Err(EpochError::Fatal(refusal)) if is_refusal(&refusal) => return Err(refusal),
@@ -104,7 +106,7 @@ impl Node {
         // The leader's figures are some seconds old.
         let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
         let order = Order::Screen(job.summary.clone(), room.with_disks_like(roomiest));
-        let answer = async { WorkerProcess::start(&*self.host, order)?.answer().await };
+        let answer = async { WorkerProcess::start(&*self.host, build, order)?.answer().await };
         // The job's lead will then find it in the store.
         match futures::join!(answer, OptionFuture::from(keeping)).0 {
             Ok(Event::Screened) => {

@@ -54,7 +54,8 @@ impl Node {
     }
 
     async fn offer(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
-        let numerics = self.host.build() as u32;
+        self.ready().await?;
+        let numerics = self.build_for_a_job();
         let kind = spec
             .kind
             .filter(|&kind| kind != Kind::Calibration)

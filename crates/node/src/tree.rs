@@ -75,7 +75,7 @@ pub type SeatError = (usize, EpochError);
 
 impl Task {
     pub fn is_numbered(&self) -> bool {
-        matches!(self, Self::Spawn(_) | Self::Run(_) | Self::Propose | Self::Capture(_))
+        matches!(self, Self::Spawn(..) | Self::Run(_) | Self::Propose | Self::Capture(_))
     }
 
     /// Whether it is large and the same for every seat, and so is sent once to a branch.

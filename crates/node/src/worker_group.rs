@@ -49,8 +49,8 @@ pub enum Task {
     Speed,
     /// Gives the bytes that are left for the next such task.
     Fetch(Arrays<Delivery>),
-    /// Starts this many workers, and gives their ports.
-    Spawn(usize),
+    /// Starts workers of this build, as many as it says, and gives their ports.
+    Spawn(u32, usize),
     /// Delivers what the workers of all machines need, for each width of vectors, but for their peers.
     Configure(BTreeMap<Vectors, RunConfig>),
     /// Delivers what these alone need, and begins to fetch their checkpoint.
@@ -241,7 +241,7 @@ impl WorkerGroup {
                 wire::encode(&Ok::<_, EpochError>(node.time_links(&nodes).await))
             }
             Task::Fetch(inputs) => wire::encode(&self.fetch(node, inputs).await),
-            Task::Spawn(count) => wire::encode(&self.spawn(node, count).await),
+            Task::Spawn(build, count) => wire::encode(&self.spawn(node, build, count).await),
             Task::Configure(configs) => {
                 *self.configs.lock().unwrap() = configs;
                 self.stopwatch.note("kernels");
@@ -265,7 +265,9 @@ impl WorkerGroup {
                 wire::encode(&self.await_capture().await)
             }
             Task::AwaitCapture => wire::encode(&self.await_capture().await),
-            Task::Collect => wire::encode(&Ok::<_, EpochError>(&self.state.borrow().indices)),
+            Task::Collect => {
+                wire::encode(&Ok::<_, EpochError>(self.state.borrow().indices.clone()))
+            }
             Task::Parcels(number, asks) => {
                 wire::encode(&Ok::<_, EpochError>(self.parcels(number, asks).await))
             }
@@ -357,13 +359,18 @@ impl WorkerGroup {
         })
     }
 
-    async fn spawn(self: &Arc<Self>, node: &Node, count: usize) -> Result<Vec<u16>, EpochError> {
+    async fn spawn(
+        self: &Arc<Self>,
+        node: &Node,
+        build: u32,
+        count: usize,
+    ) -> Result<Vec<u16>, EpochError> {
         let mut handles = self.handles.lock().await;
         self.state.send_modify(|state| {
             (state.is_spawned, state.pulses) = (true, vec![Pulse::default(); count]);
         });
         for index in 0..count {
-            let process = WorkerProcess::start(&*node.host, Order::Listen(index))?;
+            let process = WorkerProcess::start(&*node.host, build, Order::Listen(index))?;
             let (answer, answers) = mpsc::channel(1);
             handles.push(WorkerHandle { orders: process.0.orders.clone(), answers });
             let follow = follow(process, index, self.clone(), answer);

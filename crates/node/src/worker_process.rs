@@ -12,8 +12,8 @@ use tokio::time::timeout;
 pub struct WorkerProcess(pub WorkerLink);
 
 impl WorkerProcess {
-    pub fn start(host: &dyn Host, first: Order) -> Result<Self, EpochError> {
-        let link = host.start_worker().map_err(|error| {
+    pub fn start(host: &dyn Host, build: u32, first: Order) -> Result<Self, EpochError> {
+        let link = host.start_worker(build).map_err(|error| {
             EpochError::setback(Cause::Crash, format_args!("cannot start a worker: {error}"))
         })?;
         // A worker that is gone is noticed when its answer is awaited.

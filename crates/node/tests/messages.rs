@@ -47,8 +47,15 @@ fn running() -> (Ledger, JobId) {
     };
     let Ok(Applied::Submitted(job)) = ledger.apply(0, submit) else { panic!("it was refused") };
     let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Avx2 };
-    let member =
-        Member { id: 1, boot: 1, address: "1".into(), capacity, down_since: None, zone: None };
+    let member = Member {
+        id: 1,
+        boot: 1,
+        address: "1".into(),
+        capacity,
+        down_since: None,
+        zone: None,
+        builds: Vec::new(),
+    };
     ledger.apply(0, Command::Join(member)).unwrap();
     let seats = vec![Seat { boot: 1, address: "1".into(), share: capacity, borrowed_cores: 0 }];
     ledger.apply(0, Command::Begin { job, seats, impatient: false, is_shrunk: false }).unwrap();
@@ -70,7 +77,11 @@ fn checkpoint(lease: Stamp) -> Report {
 fn mutated_messages_are_refused_or_understood() {
     let (ledger, job) = running();
     let epoch = ledger.stamp;
-    let ask = |command| wire::encode(&Request::Leader(LeaderRequest::Commit(command))).to_vec();
+    let ask = |command| {
+        // Only a node's own envelope is a message, and any header will do for the newest version.
+        let request = Request::Leader(LeaderRequest::Commit(command));
+        [&wire::encode(&())[..], &ebbtide_protocol::stored::naming(&request)[1..]].concat()
+    };
     let samples = [
         ask(Command::Report(job, epoch, checkpoint(epoch))),
         ask(Command::Submit {
@@ -103,4 +114,15 @@ fn mutated_messages_are_refused_or_understood() {
     }
     assert!(understood > 1000, "most mutations stop at the first byte");
     assert!(wire::frame_len([0xff; 8]).is_err());
+}
+
+#[test]
+fn stored_and_sent_types_agree_with_their_schema() {
+    use ebbtide_controller as controller;
+    use ebbtide_protocol::stored;
+    let audit = ebbtide_persist::audit::Audit::new(&stored::SCHEMA);
+    let audit = ebbtide_node::Roots::audit(controller::Roots::audit(stored::Roots::audit(audit)));
+    let audit = controller::Messages::audit(wire::Messages::audit(audit));
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../protocol");
+    ebbtide_node::Messages::audit(audit).assert_passes(folder);
 }

@@ -11,14 +11,15 @@ type Result<T> = std::result::Result<T, Error>;
 
 pub struct Reader<'de, F: Flavor<'de>> {
     layout: &'de Layout,
-    retired: &'de [&'de str],
+    /// With `None`, any field may be unknown.
+    retired: Option<&'de [&'de str]>,
     input: postcard::Deserializer<'de, F>,
     /// The struct and the field that were last begun.
     place: (&'de str, &'de str),
 }
 
 impl<'de, F: Flavor<'de> + 'de> Reader<'de, F> {
-    pub fn new(layout: &'de Layout, retired: &'de [&'de str], input: F) -> Self {
+    pub fn new(layout: &'de Layout, retired: Option<&'de [&'de str]>, input: F) -> Self {
         Self { layout, retired, input: postcard::Deserializer::from_flavor(input), place: ("", "") }
     }
 
@@ -76,7 +77,10 @@ impl<'de, F: Flavor<'de> + 'de> Deserializer<'de> for Value<'_, 'de, F> {
             Shape::Unit => visitor.visit_unit(),
             Shape::Bool => visitor.visit_bool(self.reader.take()?),
             Shape::Byte => visitor.visit_u8(self.reader.take()?),
-            Shape::Unsigned => visitor.visit_u64(self.reader.take()?),
+            Shape::Unsigned => match self.reader.take::<u128>()? {
+                wide if wide > u64::MAX.into() => visitor.visit_u128(wide),
+                narrow => visitor.visit_u64(narrow as u64),
+            },
             Shape::Signed => visitor.visit_i64(self.reader.take()?),
             Shape::Float => visitor.visit_f64(self.reader.take()?),
             Shape::Text => visitor.visit_borrowed_str(self.reader.take()?),
@@ -109,13 +113,19 @@ impl<'de, F: Flavor<'de> + 'de> Deserializer<'de> for Value<'_, 'de, F> {
         }
     }
 
+    /// As in postcard, a reader may leave the end of a value unread.
+    fn deserialize_unit<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        Self { is_skipped: true, ..self }.deserialize_any(de::IgnoredAny)?;
+        visitor.visit_unit()
+    }
+
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value> {
         visitor.visit_newtype_struct(self)
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         let place = format!("{}.{}", self.reader.place.0, self.reader.place.1);
-        if !self.is_skipped && !self.reader.retired.contains(&&*place) {
+        if !self.is_skipped && self.reader.retired.is_some_and(|all| !all.contains(&&*place)) {
             return Err(Error::custom(format!("`{place}` is gone, but has not been retired")));
         }
         Self { is_skipped: true, ..self }.deserialize_any(visitor)
@@ -126,7 +136,7 @@ impl<'de, F: Flavor<'de> + 'de> Deserializer<'de> for Value<'_, 'de, F> {
     }
 
     forward_to_deserialize_any! {
-        bool i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 char str string bytes byte_buf unit unit_struct
+        bool i8 i16 i32 i64 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf unit_struct
         seq tuple tuple_struct map struct enum identifier
     }
 }
@@ -208,7 +218,8 @@ impl<'de, F: Flavor<'de> + 'de> de::VariantAccess<'de> for Value<'_, 'de, F> {
     type Error = Error;
 
     fn unit_variant(self) -> Result<()> {
-        <()>::deserialize(self)
+        let is_empty = self.is_skipped || *self.shape == Shape::Unit;
+        if is_empty { <()>::deserialize(self) } else { Err(Error::custom("a variant is emptied")) }
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value> {

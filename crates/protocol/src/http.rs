@@ -35,6 +35,16 @@ pub const HEADERS: [(HeaderName, &str); 4] = [
     (header::CACHE_CONTROL, "no-store"),
 ];
 
+/// What a client of another release must know of a cluster.
+#[derive(Serialize, Deserialize)]
+pub struct Formats {
+    /// The newest versions that a new job's workers read.
+    pub program: u32,
+    pub calibration: u32,
+    /// The schema of results, by which an older client reads them.
+    pub schema: String,
+}
+
 /// The body of every response that is not a success.
 #[derive(Serialize, Deserialize)]
 pub struct ErrorBody {

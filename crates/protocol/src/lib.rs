@@ -35,7 +35,7 @@ pub use job::{
     Effort, InputSpec, JobId, Layout, Names, Spec, Stage, Status, Streamed, Times, Upload, Vectors,
 };
 pub use kind::Kind;
-pub use machine::{Capacity, Drain, Machine};
+pub use machine::{Build, Capacity, Drain, Machine};
 pub use memory::{Memory, PROCESS_BYTES};
 pub use part::{PART_BYTES, Part};
 pub use result::{Frame, Laps, OnDisk, Origin, Placed, Profile, Saved, Unloaded, Verified};

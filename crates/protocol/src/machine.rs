@@ -12,6 +12,15 @@ pub struct Capacity {
     pub vectors: Vectors,
 }
 
+/// An executable, as far as a cluster must tell it from others.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Build {
+    /// Differs between any two whose engines or formats differ. A job's id has it as its numerics.
+    pub id: u32,
+    /// The newest in which it stores and speaks.
+    pub version: u32,
+}
+
 /// A node, as users see it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Machine {
@@ -27,6 +36,11 @@ pub struct Machine {
     pub drain: Option<Drain>,
     /// What it has yet to do, for its part of the store to have all its copies.
     pub backlog: Backlog,
+    /// The ids of the builds that it can run jobs with, its own first.
+    #[serde(default)]
+    pub builds: Vec<u32>,
+    /// The one that new jobs get, which is the same for all machines.
+    pub cluster_build: Option<u32>,
 }
 
 /// How far the operator has got in taking a machine out of use.

@@ -35,8 +35,7 @@ pub type Reads = BTreeMap<Arc<str>, BTreeSet<ebbtide_contract::Stretch>>;
 /// All else that a node knows of the engine in its own executable.
 #[derive(Clone, Copy)]
 pub struct Engine {
-    /// Differs between any two engines whose sources differ.
-    pub build: u64,
+    pub build: crate::Build,
     /// The widest that this processor has.
     pub vectors: Vectors,
     /// Given a scratch folder.

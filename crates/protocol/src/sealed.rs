@@ -1,9 +1,10 @@
 //! Ebbtide's own files: a line that names the kind and version, a checksum, and the value.
 
 use ebbtide_persist::audit::Audit;
-use ebbtide_persist::{Schema, damaged, schema, unknown};
+use ebbtide_persist::{NewFields, Schema, damaged, schema, unknown};
 use ebbtide_store::Hash;
 use serde::{Serialize, de::DeserializeOwned};
+use std::borrow::Cow;
 use std::io::{self, Read, Write};
 
 /// A program is uploaded as it is saved.
@@ -30,10 +31,28 @@ impl Format {
     }
 
     pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
-        let header = format!("ebbtide {} {}\n", self.kind, self.schema.version());
-        let start = [header.as_bytes(), &[0; size_of::<Hash>()]].concat();
-        let mut bytes = postcard::to_extend(value, start).expect("every type here can be encoded");
-        if self.is_deflated(self.schema.version()) {
+        let body =
+            |start| postcard::to_extend(value, start).expect("every type here can be encoded");
+        self.seal(self.schema.version(), body)
+    }
+
+    /// The last release's version, if that is not this one's.
+    pub fn older_version(&self) -> Option<u32> {
+        self.schema.last_release().filter(|&version| version < self.schema.version())
+    }
+
+    /// A file of this build as the last release has it, unless that would lose something.
+    pub fn for_last_release(&self, file: &[u8]) -> io::Result<Vec<u8>> {
+        let (older, (_, body)) = (self.older_version(), self.open(file)?);
+        let Some(version) = older else { return Ok(file.into()) };
+        let body = self.schema.write_older(version, self.kind, &body, NewFields::Refused)?;
+        Ok(self.seal(version, |start| [start, body].concat()))
+    }
+
+    fn seal(&self, version: u32, add_body: impl FnOnce(Vec<u8>) -> Vec<u8>) -> Vec<u8> {
+        let header = format!("ebbtide {} {version}\n", self.kind);
+        let mut bytes = add_body([header.as_bytes(), &[0; size_of::<Hash>()]].concat());
+        if self.is_deflated(version) {
             // Unlike zlib's, these bytes do not depend on the processor, so nor does a job's id.
             let plain = bytes.split_off(header.len() + size_of::<Hash>());
             bytes.extend(miniz_oxide::deflate::compress_to_vec(&plain, DEFLATE_LEVEL));
@@ -50,18 +69,23 @@ impl Format {
     }
 
     pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> io::Result<T> {
+        let (version, body) = self.open(bytes)?;
+        self.schema.decode(version, self.kind, &body)
+    }
+
+    fn open<'a>(&self, bytes: &'a [u8]) -> io::Result<(u32, Cow<'a, [u8]>)> {
         let kind = self.kind;
         let other = || damaged(format!("it is not a {kind} saved by Ebbtide"));
         let (version, sealed) = self.split(bytes).ok_or_else(other)?;
         let body =
             verified(sealed).map_err(|why| damaged(format!("the {kind} is damaged: {why}")))?;
         if !self.is_deflated(version) {
-            return self.schema.decode(version, kind, body);
+            return Ok((version, body.into()));
         }
         let most = crate::limits::BLOB_BYTES as usize;
         let plain = miniz_oxide::inflate::decompress_to_vec_with_limit(body, most);
         let plain = plain.map_err(|why| unknown(format!("the {kind} is malformed: {why}")))?;
-        self.schema.decode(version, kind, &plain)
+        Ok((version, plain.into()))
     }
 
     /// Nothing is known of a later version than this build's.

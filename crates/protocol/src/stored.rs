@@ -1,14 +1,15 @@
-//! What a cluster keeps on its disks. It all has one version, apart from the wire's, and every
+//! What a cluster keeps on its disks. It all has one version, which its messages share, and every
 //! release reads the versions before its own.
 
 use crate::sealed::{checksummed, verified};
 use crate::{Error, Result, Saved};
 use bytes::Bytes;
-use ebbtide_persist::{Schema, Verdict, schema, unknown};
+use ebbtide_persist::{NewFields, Schema, Verdict, schema, unknown};
 use ebbtide_store::{Disk, Hash};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 pub static SCHEMA: Schema = schema!(
     "formats/cluster.jsonl",
@@ -25,8 +26,22 @@ pub static SCHEMA: Schema = schema!(
     "Outgrowth.failure"
 );
 
-/// Holds the newest version that has had the disk.
+/// Holds the newest version in which the disk has been written.
 const FORMAT_FILE: &str = "format";
+
+/// That of the cluster whose node this process is, or 0. It only rises.
+static VERSION: AtomicU32 = AtomicU32::new(0);
+
+/// The version in which this process writes and speaks. A node keeps to the last release's until its
+/// whole cluster has been upgraded.
+pub fn version() -> u32 {
+    Some(VERSION.load(SeqCst)).filter(|&it| it > 0).unwrap_or_else(|| SCHEMA.version())
+}
+
+/// Whether this build can be in one cluster with a build of that version.
+pub fn is_spoken(version: u32) -> bool {
+    version == SCHEMA.version() || Some(version) == SCHEMA.last_release()
+}
 
 /// A value that is stored whole. `Owner` is the `Roots` of the crate that stores it, which lets that
 /// crate store maps and other libraries' types.
@@ -49,7 +64,7 @@ macro_rules! stored_roots {
             /// For the test that holds them to the schema. Inlined, so that only that compiles it.
             #[inline]
             pub fn audit(audit: ebbtide_persist::audit::Audit) -> ebbtide_persist::audit::Audit {
-                audit$(.root::<$type>($name))*
+                audit$(.root::<$type>($name).shared::<$type>($name))*
             }
         }
     };
@@ -60,15 +75,33 @@ stored_roots! {
     "enrolment": Hash,
 }
 
+/// A value that the cluster's version cannot hold is written in the newest, and so is never lost.
 pub fn encode<T: Stored<O>, O>(value: &T) -> Bytes {
-    let mut bytes = Vec::new();
-    write(value, &mut bytes);
-    bytes.into()
+    let newest = postcard::to_stdvec(&(SCHEMA.version(), value));
+    let newest = newest.expect("every type here can be encoded");
+    in_older_version(T::NAME, &newest).and_then(io::Result::ok).unwrap_or(newest).into()
 }
 
-/// The same, to a writer that cannot fail.
-pub fn write<T: Stored<O>, O>(value: &T, to: impl io::Write) {
-    postcard::to_io(&(SCHEMA.version(), value), to).expect("every type here can be encoded");
+/// The value without the fields that the cluster's version lacks. It fails for a new variant.
+pub fn as_all_know_it<T: Stored<O>, O>(value: T) -> Result<T> {
+    if version() == SCHEMA.version() {
+        return Ok(value);
+    }
+    let newest = postcard::to_stdvec(&(SCHEMA.version(), &value)).expect("it can be encoded");
+    let older = in_older_version(T::NAME, &newest).map(|older| parse(&older?));
+    older.unwrap_or(Ok(value)).map_err(Error::unavailable)
+}
+
+fn in_older_version(root: &str, newest: &[u8]) -> Option<io::Result<Vec<u8>>> {
+    let (own, body) = postcard::take_from_bytes::<u32>(newest).expect("it was just written");
+    let version = Some(version()).filter(|&version| version < own)?;
+    let head = postcard::to_stdvec(&version).expect("memory can be written");
+    Some(SCHEMA.write_older(version, root, body, NewFields::Dropped).map(|it| [head, it].concat()))
+}
+
+/// The version of an encoded value, given its first bytes.
+pub fn version_of(bytes: &[u8]) -> Option<u32> {
+    postcard::from_bytes(bytes).ok()
 }
 
 /// Of bytes whose checksum was right.
@@ -105,18 +138,37 @@ pub fn unless_damaged<T>(read: io::Result<Option<T>>) -> io::Result<Option<T>> {
 /// Refuses a disk that a newer release has had, and marks it so that older ones refuse it. This
 /// comes before all else, since what a node cannot make sense of it might take for damage.
 pub fn claim(disk: &dyn Disk) -> io::Result<()> {
+    claim_from(disk, SCHEMA.version()).map(drop)
+}
+
+/// The same for a node whose cluster may still have nodes of the last release, which can then
+/// have the disk again.
+pub fn claim_among_others(disk: &dyn Disk) -> io::Result<()> {
+    let least = SCHEMA.last_release().unwrap_or(SCHEMA.version()).max(VERSION.load(SeqCst));
+    claim_from(disk, least).map(|version| _ = VERSION.fetch_max(version, SeqCst))
+}
+
+/// For a node whose cluster has gone on to this build's version. If the disk cannot be marked now,
+/// it is at the next start, or when the cluster next speaks after that.
+pub fn rise(disk: &dyn Disk) {
+    _ = claim(disk);
+    VERSION.store(SCHEMA.version(), SeqCst);
+}
+
+fn claim_from(disk: &dyn Disk, least: u32) -> io::Result<u32> {
     let ours = SCHEMA.version();
     let file = unless_damaged(ebbtide_persist::read(|| disk.read(FORMAT_FILE)))?;
     let bytes = file.as_ref().and_then(|sealed| verified(sealed).ok());
     match bytes.map(postcard::from_bytes::<u32>).transpose().map_err(unknown)? {
-        Some(theirs) if theirs == ours => Ok(()),
+        Some(theirs) if theirs == ours || theirs == least => Ok(theirs),
         Some(theirs) if theirs > ours => Err(unknown(format!(
             "the data is in format {theirs}, of a newer version of Ebbtide; \
              this one reads formats up to {ours}"
         ))),
-        _ => {
-            let version = postcard::to_stdvec(&ours).expect("memory can be written");
-            disk.write(FORMAT_FILE, &[&checksummed(&version)])
+        theirs => {
+            let version = if theirs > Some(least) { ours } else { least };
+            let bytes = postcard::to_stdvec(&version).expect("memory can be written");
+            disk.write(FORMAT_FILE, &[&checksummed(&bytes)]).map(|()| version)
         }
     }
 }

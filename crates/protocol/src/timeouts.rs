@@ -138,6 +138,8 @@ pub const STEPPED_ASIDE: Duration = mins(1);
 
 /// A job that needs a client is paused when none has asked after it for this long.
 pub const UNATTENDED: Ticks = ticks(secs(5));
+/// How long an upgrade waits for machines that are down, and a job for one that has its build.
+pub const BUILD_AWAITED: Ticks = ticks(secs(300));
 /// How long a job that names its number of machines waits for them to come up.
 pub const MACHINES_AWAITED: Ticks = ticks(secs(10));
 /// A calibration must repeat no gradient, so its search waits for the holders of its state for as long

@@ -1,28 +1,105 @@
-//! How values are encoded between processes of one build. Nothing that must last is: see `stored`.
+//! How the cluster's messages are encoded. They have the schema and the version of what is [`stored`],
+//! so a node can speak with those of the last release.
 
-use crate::{Error, Result, limits};
+use crate::stored::{self, SCHEMA};
+use crate::{Error, Result, limits, orders};
 use bytes::Bytes;
+use ebbtide_persist::NewFields;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// Starts every encoded value. Raise it in a release that changes a type that is sent.
-const FORMAT: u8 = 35;
+/// Starts every message, before its version and its name. Releases with no schema for them had lower ones.
+const MARK: u8 = 36;
 
-pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT]).expect("every type here can be encoded").into()
+/// A value that is sent whole. `Owner` is the `Messages` of the lowest crate that sends it.
+#[diagnostic::on_unimplemented(note = "add `{Self}` to this crate's `messages!`")]
+pub trait Message<Owner>: Serialize + DeserializeOwned {
+    const NAME: &str;
 }
 
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let unreadable = |why: String| Error::Rejected(format!("unreadable data: {why}"));
-    match bytes.strip_prefix(&[FORMAT]) {
-        Some(body) => postcard::from_bytes(body).map_err(|e| unreadable(e.to_string())),
-        // Its sender may be about to be upgraded, so this fails no job.
-        None => {
-            Err(Error::unavailable("another version of Ebbtide spoke: all nodes need the same"))
+/// Lists what a crate sends. Nothing can be sent that its `Messages::audit` does not see.
+#[macro_export]
+macro_rules! messages {
+    ($($name:literal: $type:ty,)*) => {
+        /// The values that this crate sends whole.
+        pub struct Messages;
+
+        $(impl $crate::wire::Message<Messages> for $type {
+            const NAME: &str = concat!("sent ", $name);
+        })*
+
+        impl Messages {
+            /// For the test that holds them to the schema. Inlined, so that only that compiles it.
+            #[inline]
+            pub fn audit(audit: ebbtide_persist::audit::Audit) -> ebbtide_persist::audit::Audit {
+                audit$(.shared::<$type>(concat!("sent ", $name)))*
+            }
         }
+    };
+}
+
+messages! {
+    "nothing": (),
+    "truth": bool,
+    "text": String,
+    "settings": orders::Settings,
+    "order": orders::Order,
+    "event": orders::Event,
+}
+
+/// In the cluster's version.
+pub fn encode<T: Message<O>, O>(value: &T) -> Bytes {
+    encode_in(stored::version(), value)
+}
+
+/// A message that an older version cannot hold is sent with no name, and its reader refuses it.
+pub fn encode_in<T: Message<O>, O>(version: u32, value: &T) -> Bytes {
+    let head = header(version, T::NAME);
+    let start = head.len();
+    let newest = postcard::to_extend(value, head).expect("every type here can be encoded");
+    if version == SCHEMA.version() { newest } else { older(version, T::NAME, newest, start) }.into()
+}
+
+fn header(version: u32, name: &str) -> Vec<u8> {
+    postcard::to_stdvec(&(MARK, version, name)).expect("memory can be written")
+}
+
+fn older(version: u32, name: &str, newest: Vec<u8>, start: usize) -> Vec<u8> {
+    match SCHEMA.write_older(version, name, &newest[start..], NewFields::Dropped) {
+        Ok(body) => [&newest[..start], &body].concat(),
+        Err(why) => [header(version, ""), why.to_string().into()].concat(),
     }
+}
+
+pub fn version_of(message: &[u8]) -> Option<u32> {
+    stored::version_of(message.strip_prefix(&[MARK])?)
+}
+
+pub fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
+    let (version, name, body) = open(message)?;
+    SCHEMA.decode(version, name, body).map_err(|why| unreadable(&why))
+}
+
+/// Its sender or its reader may be about to be upgraded, so another version fails no job.
+fn open(message: &[u8]) -> Result<(u32, &str, &[u8])> {
+    if !version_of(message).is_some_and(stored::is_spoken) {
+        let age =
+            if version_of(message) > Some(SCHEMA.version()) { "a newer" } else { "too old a" };
+        return Err(Error::Unavailable(format!("{age} version of Ebbtide spoke")));
+    }
+    match postcard::take_from_bytes(&message[1..]).map_err(|why| unreadable(&why))? {
+        ((_, ""), why) => Err(Error::Unavailable(format!(
+            "waiting for all nodes to be upgraded, since {}",
+            String::from_utf8_lossy(why)
+        ))),
+        ((version, name), body) => Ok((version, name, body)),
+    }
+}
+
+fn unreadable(why: &dyn std::fmt::Display) -> Error {
+    Error::Rejected(format!("unreadable data: {why}"))
 }
 
 /// The length of the frame that `header` starts.

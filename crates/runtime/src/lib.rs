@@ -49,5 +49,7 @@ pub fn numerics_version() -> u32 {
 // Every edit changes it, so each function that it was inlined into would be compiled again.
 #[inline(never)]
 pub fn build() -> u64 {
-    env!("EBBTIDE_BUILD").parse().expect("the build script gives a number")
+    // It stays one text in the executable, where a test changes it to have a second build.
+    let (_, number) = std::hint::black_box(env!("EBBTIDE_BUILD")).split_at("build ".len());
+    number.parse().expect("the build script gives a number")
 }

@@ -26,8 +26,9 @@ pub use saver::Saver;
 use bytes::Bytes;
 use ebbtide_ir::Rank;
 use ebbtide_kernels::{Compiler, Isa};
+use ebbtide_protocol::stored::SCHEMA;
 use ebbtide_protocol::timeouts::PULSE_INTERVAL;
-use ebbtide_protocol::{At, Error, Result, Vectors, limits, wire};
+use ebbtide_protocol::{At, Build, Error, Result, Vectors, limits, wire};
 use ebbtide_runtime::{Boundary, CheckpointSource, Part, free_disk};
 use rustix::process::{Signal, getpid, kill_process_group};
 use serde::de::DeserializeOwned;
@@ -49,7 +50,7 @@ struct NodeLink {
 /// This build's.
 pub fn engine() -> Engine {
     Engine {
-        build: ebbtide_runtime::build(),
+        build: Build { id: ebbtide_runtime::numerics_version(), version: SCHEMA.version() },
         vectors: match Isa::best() {
             Isa::Sse2 => Vectors::Sse2,
             Isa::Avx2 => Vectors::Avx2,

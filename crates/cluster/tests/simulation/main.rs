@@ -87,6 +87,7 @@ fn one_seed() {
             .chain(elections::SCENES)
             .chain(storage::SCENES)
             .chain(upgrade::SCENES)
+            .chain(upgrade::rolling::SCENES)
             .chain(keeping::SCENES)
             .chain(operators::SCENES)
             .chain([operators::SCATTERED])
@@ -300,6 +301,13 @@ fn a_large_cluster_notices_losses_soon_and_blames_no_others() {
 fn an_election_costs_the_same_whoever_waits_or_has_gone() {
     for (scene, _) in elections::SCENES {
         assert_all_pass(scene, seeds("0..2"));
+    }
+}
+
+#[test]
+fn an_upgrade_of_one_node_at_a_time_costs_no_job() {
+    for (scene, _) in upgrade::rolling::SCENES {
+        assert_all_pass(scene, seeds("0..4"));
     }
 }
 

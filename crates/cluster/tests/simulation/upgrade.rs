@@ -2,6 +2,7 @@
 
 mod lives;
 pub mod returns;
+pub mod rolling;
 
 use crate::chance;
 use crate::disk::Disk;

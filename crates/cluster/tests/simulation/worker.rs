@@ -38,6 +38,8 @@ const TURNS_UNTIL_STALLED: u32 = 80;
 
 #[derive(Default)]
 pub struct Workers {
+    /// That of each epoch's workers.
+    pub builds: BTreeMap<(ebbtide_protocol::JobId, u64), u32>,
     /// By port.
     pub running: BTreeMap<u16, Presence>,
     pub preparations: usize,
@@ -242,9 +244,10 @@ impl comm::Disk for Scratch {
 struct Line {
     orders: mpsc::UnboundedReceiver<Order>,
     events: mpsc::Sender<Event>,
+    build: u32,
 }
 
-pub fn start(network: Network, machine: usize) -> WorkerLink {
+pub fn start(network: Network, machine: usize, build: u32) -> WorkerLink {
     let ((to_worker, orders), (events, from_worker)) =
         (mpsc::unbounded_channel(), mpsc::channel(1));
     let node = events.clone();
@@ -252,13 +255,16 @@ pub fn start(network: Network, machine: usize) -> WorkerLink {
         tokio::select! {
             biased;
             () = node.closed() => {}
-            _ = live(network, machine, Line { orders, events }) => {}
+            _ = live(network, machine, Line { orders, events, build }) => {}
         }
     });
     WorkerLink { orders: to_worker, events: from_worker }
 }
 
-fn noted<T: serde::Serialize>(network: &Network, compiled: T) -> T {
+fn noted<T: ebbtide_protocol::wire::Message<ebbtide_node::Messages>>(
+    network: &Network,
+    compiled: T,
+) -> T {
     let hash = ebbtide_store::Hash::of(&ebbtide_protocol::wire::encode(&compiled));
     network.shared().workers.compiled.push(hash.to_string());
     compiled
@@ -337,6 +343,9 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
     line.events.send(Event::Listening(port.1)).await.ok()?;
     let Order::Run(assignment) = line.next_order().await? else { panic!("an order out of turn") };
     let (me, count) = (assignment.worker, assignment.portion.pieces.len());
+    let (job, epoch) = (assignment.config.job, assignment.config.epoch);
+    let first = *network.shared().workers.builds.entry((job, epoch)).or_insert(line.build);
+    assert_eq!(first, line.build, "an epoch has workers of two builds");
     let is_block = assignment.portion.area.is_some();
     let (job, epoch) = (assignment.config.job, assignment.config.epoch);
     // Of the pieces of its checkpoint. The fixed ones may serve many.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use ebbtide_controller::Log;
 use ebbtide_node::{BootstrapRecord, Host, Lane, Node, ScratchFile, Setup, WorkerLink};
 use ebbtide_protocol::timeouts::{SHELF_PATIENCE, TRICKLE_TOLD};
-use ebbtide_protocol::{Capacity, Vectors, stored};
+use ebbtide_protocol::{Build, Capacity, Vectors, stored};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -97,6 +97,8 @@ pub struct Shared {
     pub large_bytes_sent: usize,
     /// How many calls the first machine has made to the second.
     pub calls: BTreeMap<(usize, usize), u64>,
+    /// Those that each machine has for its next start, its own first. Most have just this one.
+    pub builds: BTreeMap<usize, Vec<u32>>,
 }
 
 #[derive(Clone, Default)]
@@ -187,6 +189,7 @@ struct Surroundings {
     network: Network,
     machine: usize,
     disk: Disk,
+    builds: Vec<u32>,
 }
 
 #[async_trait]
@@ -241,12 +244,19 @@ impl Host for Surroundings {
         Ok(self.disk.state().contents.log.clone())
     }
 
-    fn build(&self) -> u64 {
-        ebbtide_runtime::build()
+    fn builds(&self) -> Vec<Build> {
+        self.builds.iter().map(|&id| Build { id, version: stored::SCHEMA.version() }).collect()
     }
 
-    fn start_worker(&self) -> io::Result<WorkerLink> {
-        Ok(worker::start(self.network.clone(), self.machine))
+    fn forget_build(&self, id: u32) {
+        self.network.shared().builds.entry(self.machine).or_default().retain(|&kept| kept != id);
+    }
+
+    fn start_worker(&self, build: u32) -> io::Result<WorkerLink> {
+        if !self.builds.contains(&build) {
+            return Err(io::Error::other("the node lacks that build"));
+        }
+        Ok(worker::start(self.network.clone(), self.machine, build))
     }
 
     fn scratch_file(&self) -> ebbtide_protocol::Result<Box<dyn ScratchFile>> {
@@ -351,11 +361,13 @@ impl World {
         let Ok(mut log) = quietly(open) else { return };
         log.has_failed = std::mem::take(&mut self.machines[machine].has_failed);
         let runtime = runtime();
+        let builds = self.network.shared().builds.get(&machine).cloned();
         let node = Node::new(Setup {
             host: Arc::new(Surroundings {
                 network: self.network.clone(),
                 machine,
                 disk: disk.clone(),
+                builds: builds.unwrap_or_else(|| vec![ebbtide_runtime::numerics_version()]),
             }),
             address: address(machine),
             zone: self.machines[machine].zone.clone(),

@@ -60,6 +60,16 @@ pub struct Notices {
     /// The nodes that are up, and have been told to stop.
     #[serde(default)]
     pub leaving: BTreeSet<Boot>,
+    /// The first member's, or the last that all members have run. The cluster speaks in its version.
+    pub build: Option<ebbtide_protocol::Build>,
+}
+
+impl Notices {
+    /// The build for a new job, unless none of these machines could run that.
+    pub fn usual_build<'a>(&self, mut all: impl Iterator<Item = &'a super::Member>) -> Option<u32> {
+        let id = self.build?.id;
+        all.any(|it| it.down_since.is_none() && it.runs_jobs() && it.has_build(id)).then_some(id)
+    }
 }
 
 impl Ledger {

@@ -414,6 +414,7 @@ impl Job {
             pardons: 0,
             search: Default::default(),
             course: Default::default(),
+            rebuilt: None,
             seated: predecessor
                 .iter()
                 .flat_map(|predecessor| &predecessor.seats)

@@ -125,6 +125,10 @@ pub enum Command {
     Doubt,
     /// Forgets these members, unless they have come back since they went down at these stamps.
     Lapse(BTreeMap<NodeId, Stamp>),
+    /// All the members that are up run this build.
+    Upgrade(ebbtide_protocol::Build),
+    /// Gives a queued job another build. Its next lead gives up its checkpoints.
+    Rebuild(JobId, u32),
 }
 
 /// The rules under which a command was logged, and under which it is applied for good.

@@ -46,6 +46,8 @@ pub struct Job {
     pub search: Searching,
     #[serde(default)]
     pub(super) course: super::courses::Course,
+    /// The build that it has been given, since no machine had its own.
+    pub(super) rebuilt: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,6 +131,11 @@ impl Job {
             State::Running(epoch) => Some(epoch),
             _ => None,
         }
+    }
+
+    /// The one that all its workers are of.
+    pub fn build(&self) -> u32 {
+        self.rebuilt.unwrap_or(self.spec.numerics)
     }
 
     pub fn is_live(&self) -> bool {

@@ -1,8 +1,8 @@
 //! The machines: joining, leaving, going down, and being forgotten.
 
 use super::{Boot, Cause, Ledger, NodeId, Setback, Stamp};
-use ebbtide_protocol::Capacity;
 use ebbtide_protocol::timeouts::ABSENT_MEMBERS_KEPT;
+use ebbtide_protocol::{Build, Capacity};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,11 +15,23 @@ pub struct Member {
     pub down_since: Option<Stamp>,
     /// The machines of a zone may all fail together.
     pub zone: Option<String>,
+    /// Its own, and then those whose executables it has kept. Releases up to 0.4.0 named none.
+    #[serde(default)]
+    pub builds: Vec<Build>,
 }
 
 impl Member {
     pub fn runs_jobs(&self) -> bool {
         self.capacity.cores > 0
+    }
+
+    pub fn has_build(&self, id: u32) -> bool {
+        self.builds.iter().any(|build| build.id == id)
+    }
+
+    /// One that names no build is held to none.
+    pub fn may_run(&self, job: &super::Job) -> bool {
+        self.builds.is_empty() || self.has_build(job.build())
     }
 }
 
@@ -54,6 +66,7 @@ impl Ledger {
         self.take_down(replaced, "restarted");
         self.members.retain(|_, old| !replaced(old));
         self.lapsed.remove(&member.address);
+        self.notices.build = self.notices.build.or(member.builds.first().copied());
         self.members.insert(member.id, member);
     }
 

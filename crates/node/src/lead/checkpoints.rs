@@ -67,7 +67,11 @@ impl Lead {
         let reads = join_all(reads.collect::<Vec<_>>());
         let manifests = self.manifests.get_or_init(|| reads.map(Manifests::from_iter)).await;
         self.worker_group.stopwatch.note("manifests");
-        if manifests.values().flatten().any(|manifest| manifest.build != self.node.host().build()) {
+        if manifests
+            .values()
+            .flatten()
+            .any(|manifest| manifest.build != u64::from(self.node.build()))
+        {
             let reason = "another version of Ebbtide took its checkpoints, so it starts again";
             return Err(EpochError::setback(Cause::Upgrade, reason));
         }
@@ -312,7 +316,7 @@ impl Lead {
         let areas = BTreeMap::from_iter(captured.iter().flat_map(|it| it.areas.clone()));
         let areas = Vec::from_iter(areas.into_values());
         let mut manifest =
-            Manifest { build: self.node.host().build(), variant, areas, ..Manifest::default() };
+            Manifest { build: self.node.build().into(), variant, areas, ..Manifest::default() };
         for Captured { written, .. } in captured {
             manifest.fixed.extend(written.fixed);
             manifest.moving.extend(written.moving);

@@ -10,9 +10,10 @@ use crate::worker_group::Task;
 use bytes::Bytes;
 use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::Cause;
+use ebbtide_protocol::Vectors;
 use ebbtide_protocol::orders::{Compiled, Planned};
+use ebbtide_protocol::stored::name_of;
 use ebbtide_protocol::timeouts::PAYLOADS_KEPT;
-use ebbtide_protocol::{Vectors, wire};
 use ebbtide_store::Hash;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -63,14 +64,7 @@ impl Lead {
     fn estate_key(&self) -> Hash {
         let Allocation { job, spec, seats, .. } = &self.allocation;
         let cores = Vec::from_iter(seats.iter().map(|seat| seat.share.cores));
-        Hash::of(&wire::encode(&(
-            job,
-            self.node.host().build(),
-            spec.program,
-            &spec.options,
-            &spec.layout,
-            cores,
-        )))
+        name_of(&(job, self.node.build(), spec.program, &spec.options, &spec.layout, cores))
     }
 
     fn executors(&self) -> std::ops::Range<usize> {

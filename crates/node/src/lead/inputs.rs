@@ -6,8 +6,7 @@ use crate::inputs::{Delivery, Reuse};
 use crate::worker_group::Task;
 use ebbtide_contract::Size;
 use ebbtide_protocol::orders::Portion;
-use ebbtide_protocol::wire;
-use ebbtide_store::Hash;
+use ebbtide_protocol::stored::name_of;
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 
@@ -43,7 +42,7 @@ impl Lead {
                     let enclosed = all.clone().filter(|_| !chunks.is_empty());
                     let (slot, reuse) = match input.streamed {
                         Some(_) => (blob.hash, Reuse::AnyJob),
-                        None => (Hash::of(&wire::encode(&(owner, name))), reuse),
+                        None => ((name_of(&(owner, name))), reuse),
                     };
                     let delivery = Delivery { slot, reuse, blob, chunks, enclosed };
                     (name.clone(), (input.clone(), delivery))

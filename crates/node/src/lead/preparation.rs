@@ -7,8 +7,9 @@ use bytes::Bytes;
 use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::{Cause, Seat};
 use ebbtide_protocol::orders::{Compiled, Deal, Event, Order, Planned, Planning, Portion};
+use ebbtide_protocol::stored::name_of;
 use ebbtide_protocol::timeouts::{PREPARING_PATIENCE, STANDBY_AFTER};
-use ebbtide_protocol::{Laps, Vectors, wire};
+use ebbtide_protocol::{Laps, Vectors};
 use ebbtide_store::Hash;
 use futures::future::{FutureExt, try_join_all};
 use std::collections::btree_map::Entry;
@@ -156,7 +157,7 @@ impl Lead {
     fn deal_key(&self) -> Hash {
         let Allocation { spec, seats, .. } = &self.allocation;
         let cores = Vec::from_iter(seats.iter().map(|seat| seat.share.cores));
-        Hash::of(&wire::encode(&(spec.program, spec.ranks, &spec.options, cores)))
+        name_of(&(spec.program, spec.ranks, &spec.options, cores))
     }
 
     /// Has the next epoch that this node leads begin with the same deal.

@@ -16,11 +16,16 @@ use ebbtide_store::{Blob, Copies, Store};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub struct NodeView(Arc<Node>);
+/// With the job's build.
+pub struct NodeView(Arc<Node>, u32);
 
 impl NodeView {
-    pub fn new(node: Arc<Node>) -> Self {
-        Self(node)
+    pub fn new(node: Arc<Node>, build: u32) -> Self {
+        Self(node, build)
+    }
+
+    pub fn build(&self) -> u32 {
+        self.1
     }
 
     pub fn host(&self) -> &dyn Host {
@@ -32,7 +37,7 @@ impl NodeView {
     }
 
     pub fn start_worker(&self, first: Order) -> Result<WorkerProcess, EpochError> {
-        WorkerProcess::start(self.host(), first)
+        WorkerProcess::start(self.host(), self.build(), first)
     }
 
     pub fn deals(&self) -> &Deals {
@@ -94,7 +99,7 @@ impl NodeView {
     }
 
     pub fn entries<'a>(&'a self, spec: &'a Spec, program: Blob) -> Entries<'a> {
-        Entries { node: &self.0, spec, program, is_careful: false }
+        Entries { node: &self.0, spec, program, build: self.build(), is_careful: false }
     }
 
     pub fn result_copies(&self) -> Copies {

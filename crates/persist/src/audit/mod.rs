@@ -3,8 +3,9 @@
 mod samples;
 mod tracer;
 
-use crate::Schema;
 use crate::schema::{Layout, Line};
+use crate::{NewFields, Schema};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io::Write;
 use std::path::Path;
@@ -23,11 +24,14 @@ pub struct Audit<'a> {
     tracer: Tracer,
     roots: Layout,
     unreadable: Vec<String>,
+    /// Of the last release, by all the roots together.
+    unused: samples::Unused<'a>,
 }
 
 impl<'a> Audit<'a> {
     pub fn new(schema: &'a Schema) -> Self {
-        Self { schema, tracer: Tracer::default(), roots: Layout::new(), unreadable: Vec::new() }
+        let (tracer, roots, unreadable, unused) = Default::default();
+        Self { schema, tracer, roots, unreadable, unused }
     }
 
     /// Notes the type's layout, and has it read every field and variant of the older versions.
@@ -36,7 +40,28 @@ impl<'a> Audit<'a> {
         let older = self.schema.layouts().range(..self.schema.version());
         for (&version, layout) in older.filter(|(_, layout)| layout.contains_key(root)) {
             let read = |bytes: Vec<u8>| self.schema.decode::<T>(version, root, &bytes).err();
-            let error = samples::covering(layout, root).into_iter().find_map(read);
+            let error =
+                samples::covering(layout, root, &mut Default::default()).into_iter().find_map(read);
+            self.unreadable.extend(error.map(|error| error.to_string()));
+        }
+        self
+    }
+
+    /// For a value that this build and the last release give each other. It must be read whole, and
+    /// written again as that release has it.
+    pub fn shared<T: Serialize + DeserializeOwned>(mut self, root: &str) -> Self {
+        self.roots.insert(root.into(), self.tracer.trace::<T>());
+        let schema = self.schema;
+        let Some(version) = schema.last_release() else { return self };
+        let layout = &schema.layouts()[&version];
+        let pass = |bytes: Vec<u8>| {
+            let value = schema.decode::<T>(version, root, &bytes)?;
+            let bytes = postcard::to_stdvec(&value).expect("memory can be written");
+            schema.write_older(version, root, &bytes, NewFields::Dropped)
+        };
+        if layout.contains_key(root) {
+            let samples = samples::covering(layout, root, &mut self.unused);
+            let error = samples.into_iter().find_map(|bytes| pass(bytes).err());
             self.unreadable.extend(error.map(|error| error.to_string()));
         }
         self
@@ -70,10 +95,14 @@ impl<'a> Audit<'a> {
         }
         assert!(
             additions.is_empty(),
-            "A stored type has changed. Give any new field #[serde(default)], and run this test \
+            "A type that is stored or sent has changed. Give any new field #[serde(default)], and run this test \
              with {RECORD}=1 to add this version to {}:\n{additions}",
             path.display()
         );
-        assert!(self.unreadable.is_empty(), "What is stored is lost: {:#?}", self.unreadable);
+        assert!(
+            self.unreadable.is_empty(),
+            "What is stored or sent is lost: {:#?}",
+            self.unreadable
+        );
     }
 }

@@ -5,10 +5,12 @@ use crate::schema::{Layout, Shape};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The variants that no sample has had, of each enum that has been met.
+pub type Unused<'a> = BTreeMap<&'a str, BTreeSet<usize>>;
+
 /// Encoded values, which between them have every field and variant that the root can have.
-pub fn covering(layout: &Layout, root: &str) -> Vec<Vec<u8>> {
-    let (dice, unused, within, bytes) =
-        (fastrand::Rng::with_seed(0), <_>::default(), vec![], vec![]);
+pub fn covering<'a>(layout: &'a Layout, root: &str, unused: &mut Unused<'a>) -> Vec<Vec<u8>> {
+    let (dice, within, bytes) = (fastrand::Rng::with_seed(0), vec![], vec![]);
     let mut writer = Writer { layout, dice, unused, within, bytes };
     let mut samples = Vec::new();
     while samples.is_empty() || writer.unused.values().any(|variants| !variants.is_empty()) {
@@ -18,16 +20,15 @@ pub fn covering(layout: &Layout, root: &str) -> Vec<Vec<u8>> {
     samples
 }
 
-struct Writer<'a> {
+struct Writer<'a, 'b> {
     layout: &'a Layout,
     dice: fastrand::Rng,
-    /// Of each enum that has been met.
-    unused: BTreeMap<&'a str, BTreeSet<usize>>,
+    unused: &'b mut Unused<'a>,
     within: Vec<&'a str>,
     bytes: Vec<u8>,
 }
 
-impl<'a> Writer<'a> {
+impl<'a> Writer<'a, '_> {
     /// A type within itself is `least`: it has no elements, so that it ends.
     fn write(&mut self, shape: &'a Shape, least: bool) {
         match shape {

@@ -111,7 +111,7 @@ impl<'de> Deserializer<'de> for &mut Tracer {
     primitives!(deserialize_unit => Unit, visit_unit());
     primitives!(deserialize_bool => Bool, visit_bool(false));
     primitives!(deserialize_u8 => Byte, visit_u8(0));
-    primitives!(deserialize_u16 deserialize_u32 deserialize_u64 => Unsigned, visit_u64(0));
+    primitives!(deserialize_u16 deserialize_u32 deserialize_u64 deserialize_u128 => Unsigned, visit_u64(0));
     primitives!(deserialize_i16 deserialize_i32 deserialize_i64 => Signed, visit_i64(0));
     primitives!(deserialize_f64 => Float, visit_f64(0.0));
     primitives!(deserialize_str deserialize_string => Text, visit_borrowed_str(TEXT));

@@ -189,6 +189,8 @@ pub enum Command {
     Convert(ebbtide::convert::Conversion),
     #[command(hide = true)]
     Worker,
+    #[command(hide = true)]
+    WhichBuild,
 }
 
 #[derive(Args, Clone)]

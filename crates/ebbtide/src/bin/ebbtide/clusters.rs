@@ -72,10 +72,22 @@ pub fn machines(asking: &Asking) -> Result<()> {
             "{address:24} {state:8}  {role:10} {cores:4} cores {memory:>10}  {vectors:?}{zone}{held}"
         )
     };
-    let text =
-        Vec::from_iter(machines.iter().map(line).chain(zones(&machines)).chain(repair(&machines)))
-            .join("\n");
+    let notes = [zones(&machines), repair(&machines), upgrade(&machines)].into_iter().flatten();
+    let text = Vec::from_iter(machines.iter().map(line).chain(notes)).join("\n");
     print(asking.json, text, json!({ "machines": machines }))
+}
+
+/// The machines that an upgrade has yet to reach, while one is under way.
+fn upgrade(machines: &[Machine]) -> Option<String> {
+    let is_ahead = |it: &&Machine| it.builds.first().copied() != it.cluster_build;
+    machines.iter().filter(|it| it.up).find(is_ahead)?;
+    let behind = Vec::from_iter(machines.iter().filter(|it| !is_ahead(it)).map(|it| &*it.address));
+    Some(format!(
+        "upgrade: {} of {} machines are left: {}",
+        behind.len(),
+        machines.len(),
+        behind.join(", ")
+    ))
 }
 
 /// How many machines are up in each zone, if any has one.

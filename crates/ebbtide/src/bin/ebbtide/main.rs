@@ -96,6 +96,9 @@ fn dispatch(command: Command) -> Result<()> {
         }
         Command::Web { port, asking } => web::serve(port, &asking),
         Command::Convert(conversion) => conversion.run(),
+        Command::WhichBuild => {
+            output::print(true, "", serde_json::json!(ebbtide_worker::engine().build))
+        }
         Command::Worker => ebbtide_worker::run_worker(),
     }
 }

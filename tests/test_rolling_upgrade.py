@@ -1,0 +1,133 @@
+"""A cluster is upgraded one node at a time, under a job and its clients' load.
+
+The next release is a copy of the command in which two texts are changed: the hash of its engine,
+and its schema, which gets a version more. So its workers refuse the old build's plans and
+checkpoints, and its nodes translate all that they send and store.
+"""
+
+import json
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
+
+import numpy as np
+import pytest
+from by_hand import Machines, await_event, await_up
+from callers import Caller
+from cases import coastal
+from faults import SETTINGS, SLOWLY, Job
+from harness import EXECUTABLE, MODELS, PATIENCE_S, ask, ebbtide, eventually
+
+SCHEMA = Path(__file__).parents[1] / "crates/protocol/formats/cluster.jsonl"
+ADMIN = {"cluster": "cluster.json"}
+
+
+@pytest.fixture
+def later(tmp_path, monkeypatch):
+    monkeypatch.delenv("EBBTIDE_KEEP_NO_BUILDS")
+    lines = SCHEMA.read_bytes().splitlines(keepends=True)
+    version = json.loads(lines[-1])[0]
+    added = b'[%d,"release 0.0.1","unit"]\n[%d,"more","unit"]' % (version, version + 1)
+    # The text must keep its length, so a line goes that only some early version needs.
+    first, names = json.loads(lines[0])[0], [json.loads(line)[1] for line in lines]
+    spare = next(
+        line
+        for n, line in enumerate(lines)
+        if json.loads(line)[0] > first and names[n] in names[n + 1 :] and len(line) > len(added)
+    )
+    schema = b"".join(line for line in lines if line != spare) + added.ljust(len(spare) - 1) + b"\n"
+    code = EXECUTABLE.read_bytes()
+    assert code.count(SCHEMA.read_bytes()) == 1, "the command was built from another schema"
+    code = code.replace(SCHEMA.read_bytes(), schema)
+    code, count = re.subn(rb"build \d{20}", b"build %020d" % 7, code)
+    assert count == 1
+    path = tmp_path / "later" / "ebbtide"
+    path.parent.mkdir()
+    path.write_bytes(code)
+    path.chmod(0o755)
+    yield path
+    path.unlink()
+
+
+def small(executable, **options):
+    name = f"{executable.parent.name}.npz"
+    options = {"ranks": 2, "wrt": "x", "interpret": True, "out": name} | ADMIN | options
+    return ask("gradient", "ring.ebb", "small.npz", executable=executable, **options)
+
+
+def keep_asking(executable, expected, stop):
+    while not stop.wait(0.5):
+        assert small(executable, fresh=True)["checksum"] == expected
+
+
+def restart(machines, number, executable, is_killed=False):
+    """Returns once it is up with that build."""
+    if not is_killed:
+        machines.running[number].terminate()
+        machines.running[number].wait(PATIENCE_S)
+    machines.stop(number)
+    machines.start(number, executable=executable, threads=4)
+    build = json.loads(subprocess.check_output([executable, "which-build"]))["id"]
+
+    def has_joined():
+        listed = {each["address"]: each for each in await_up("cluster.json", len(machines.running))}
+        return listed[machines.addresses[number]]["builds"][0] == build
+
+    eventually(has_joined, f"node {number}")
+
+
+def kept(number):
+    return len(list(Path(f"node{number}/builds").iterdir()))
+
+
+def test_no_job_is_lost_or_changes_its_build(node, desk, later):
+    inputs = desk.save(coastal(nx=36, ny=24, steps=12_000, gauges=4, observe_every=50))
+    unbroken = desk.gradient(inputs, threads=2, **SETTINGS).checksum
+    np.savez("small.npz", x=np.arange(4.0))
+    traced = ebbtide("trace", f"{MODELS}:ring", "small.npz", ranks=2, out="ring.ebb")
+    assert traced.returncode == 0, traced.stderr
+    machines = Machines(node, 4, 3, threads=4)
+    first = small(EXECUTABLE)
+    job = Job(ask("submit", "coastal", inputs, machines=3, **SLOWLY, **ADMIN)["job"], **ADMIN)
+    job.checkpointed("forward")
+
+    stop = Event()
+    with ThreadPoolExecutor() as pool:
+        clients = [
+            pool.submit(keep_asking, each, first["checksum"], stop) for each in (EXECUTABLE, later)
+        ]
+        try:
+            restart(machines, 0, later)
+            restart(machines, 0, EXECUTABLE)
+            restart(machines, 0, later)
+            restart(machines, 1, later, is_killed=True)
+            restart(machines, 2, later)
+            assert "1 of 4 machines are left" in ebbtide("machines", **ADMIN).stdout
+            assert small(later)["reused"]
+            restart(machines, 3, later)
+            for number in range(4):
+                await_event(f"node{number}", "format_upgraded")
+        finally:
+            stop.set()
+        for client in clients:
+            client.result()
+
+    assert job.checksum() == unbroken
+    attempts = Caller(Path("cluster.json")).ask("GET", f"/v1/jobs/{job.id}/history")[1]["attempts"]
+    assert len(attempts) > 1
+    assert all(attempt["resumed_from"] for attempt in attempts[1:])
+
+    anew = small(EXECUTABLE)
+    assert (anew["checksum"], anew["reused"]) == (first["checksum"], False)
+    assert ask("verify", first["job"], executable=later, **ADMIN)["checksum"] == first["checksum"]
+    eventually(lambda: [kept(number) for number in range(4)] == [1] * 4, "the old build to go")
+
+    machines.stop(3)
+    refused = ebbtide("node", dir="node3", address=machines.addresses[3], **ADMIN)
+    assert "newer version" in refused.stderr
+    machines.wipe(3)
+    machines.start(3)
+    await_event("node3", "needs_upgrade")
+    restart(machines, 3, later, is_killed=True)
