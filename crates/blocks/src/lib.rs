@@ -42,6 +42,7 @@ mod reach;
 mod rings;
 mod rotation;
 mod rounds;
+mod row_folds;
 mod scans;
 mod shelf;
 mod sinks;
@@ -358,6 +359,12 @@ impl Block {
         self.source(Source::Profile(profile), layers)
     }
 
+    /// With one number for each layer and each row of the frame.
+    pub fn fill_rows(&mut self, lines: Array) -> Field {
+        let layers = lines.len() / self.layout.frame[0];
+        self.source(Source::Lines(lines), layers)
+    }
+
     /// As [`Op::Spread`](ebbtide_ir::Op::Spread).
     pub fn spread(&mut self, cells: Arc<[usize]>, values: Array, layers: usize) -> Field {
         let points = self.points(cells);
@@ -397,6 +404,12 @@ impl Block {
     pub fn total(&mut self, field: &Field, totals: usize) -> Pending {
         assert!(field.layers().is_multiple_of(totals));
         self.sink(field, Sink::Totals(totals, vec![Default::default(); totals].into()))
+    }
+
+    /// The exact sum, the least or the greatest of each layer's cells in each row of the frame.
+    pub fn fold_rows(&mut self, field: &Field, kind: ebbtide_ir::Reduction) -> Pending {
+        let count = field.layers() * self.layout.frame[0];
+        self.sink(field, Sink::Rows(row_folds::RowFolds::new(kind, count)))
     }
 
     /// As [`Op::Sample`](ebbtide_ir::Op::Sample).

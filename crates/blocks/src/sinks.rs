@@ -2,6 +2,7 @@
 
 use crate::memory::Line;
 use crate::points::Points;
+use crate::row_folds::{Folds, RowFolds};
 use crate::scans::{checksum, count, only};
 use crate::{Cells, Layout};
 use ebbtide_ir::{Array, ExactSum};
@@ -17,6 +18,7 @@ const TERMS: usize = 1024;
 
 pub enum Sink {
     Totals(usize, Mutex<Vec<ExactSum>>),
+    Rows(RowFolds),
     Checksum(AtomicU64),
     /// Counts the elements that are not zero.
     Count(AtomicU64),
@@ -79,6 +81,7 @@ pub enum Share {
     Number(u64),
     /// Where each begins. All other elements are zeros.
     Runs(Vec<(usize, Vec<f64>)>),
+    Rows(Folds),
 }
 
 impl Sink {
@@ -125,6 +128,7 @@ impl Sink {
                     }
                 }
             }
+            Self::Rows(folds) => folds.take(vector, [top, rows], exact, row),
             Self::Checksum(_) => {
                 let place = top * columns.div_ceil(GROUP) + left / GROUP;
                 partial.number = partial.number.wrapping_add(checksum(vector, place, exact, row));
@@ -162,7 +166,7 @@ impl Sink {
                 }
             }
             Self::Checksum(sum) | Self::Count(sum) => _ = sum.fetch_add(partial.number, Relaxed),
-            Self::Sample(..) | Self::Export(..) => {}
+            Self::Rows(_) | Self::Sample(..) | Self::Export(..) => {}
         }
     }
 
@@ -170,6 +174,7 @@ impl Sink {
     pub fn share(&self) -> Share {
         match self {
             Self::Totals(_, sums) => Share::Sums(sums.lock().clone()),
+            Self::Rows(folds) => Share::Rows(folds.share()),
             Self::Checksum(sum) | Self::Count(sum) => Share::Number(sum.load(Relaxed)),
             Self::Sample(_, dense) | Self::Export(_, dense) => {
                 let (mut runs, mut start, is_zero) = (Vec::new(), 0, |x: &f64| x.to_bits() == 0);
@@ -188,6 +193,7 @@ impl Sink {
             (Self::Totals(totals, own), Share::Sums(sums)) if *totals == sums.len() => {
                 own.lock().iter_mut().zip(&sums).for_each(|(own, sum)| own.merge(sum));
             }
+            (Self::Rows(own), Share::Rows(folds)) => own.add(folds)?,
             (Self::Checksum(own) | Self::Count(own), Share::Number(number)) => {
                 own.fetch_add(number, Relaxed);
             }
@@ -207,6 +213,7 @@ impl Sink {
     pub fn set(&self, share: Share) -> Option<()> {
         match self {
             Self::Totals(_, own) => own.lock().fill(ExactSum::default()),
+            Self::Rows(own) => own.clear(),
             Self::Checksum(own) | Self::Count(own) => own.store(0, Relaxed),
             Self::Sample(..) | Self::Export(..) => {}
         }
@@ -219,6 +226,7 @@ impl Sink {
             Self::Totals(_, sums) => {
                 Vec::from_iter(sums.lock().iter().map(ExactSum::round))[..].into()
             }
+            Self::Rows(folds) => folds.result(),
             Self::Checksum(sum) | Self::Count(sum) => {
                 Array::scalar(f64::from_bits(sum.load(Relaxed)))
             }

@@ -14,6 +14,8 @@ pub enum Source {
     Dense(Array, Area),
     /// One number for each layer.
     Profile(Array),
+    /// One number for each layer and each row of the frame.
+    Lines(Array),
     /// Zeros, with a row of numbers added at the points of each layer.
     Spread(Arc<Points>, Array),
 }
@@ -49,12 +51,21 @@ impl Source {
                 let vectors = lines.as_flattened_mut().chunks_mut(layout.vector.0);
                 vectors.zip(profile.iter().cycle()).for_each(|(vector, &x)| vector.fill(x));
             }
+            Self::Lines(numbers) => {
+                let own = numbers[layout.place(y, 0)[0]..].iter().step_by(layout.frame[0]);
+                let vectors = lines.as_flattened_mut().chunks_mut(layout.vector.0);
+                vectors.zip(own.cycle()).for_each(|(vector, &x)| vector.fill(x));
+            }
             Self::Spread(points, numbers) => {
                 lines.fill([0.0; GROUP]);
+                let (row, mut last) = (lines.as_flattened_mut(), None);
                 for [point, group, lane] in points.within(layout, y, x) {
+                    let column = group * GROUP + lane;
+                    let is_first = last.replace(column) != Some(column);
                     for layer in 0..layers {
-                        lines.as_flattened_mut()[place(layer, group * GROUP + lane)] +=
-                            numbers[layer * points.len() + point];
+                        let (cell, number) =
+                            (&mut row[place(layer, column)], numbers[layer * points.len() + point]);
+                        *cell = if is_first { number } else { *cell + number };
                     }
                 }
             }

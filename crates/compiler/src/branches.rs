@@ -53,7 +53,7 @@ fn take_rest(branch: &mut Block, tables: &Tables) -> Block {
             rest.insert(0, inst.clone());
         }
     }
-    let waits = staying.iter().any(|inst| matches!(inst.op, Op::Total | Op::Sample { .. }));
+    let waits = staying.iter().any(|inst| inst.sums_up(tables));
     if !waits || staying.iter().any(|inst| inst.op.has_effects()) {
         return Block::default();
     }

@@ -183,8 +183,8 @@ fn run(
         differentiated(wrt, if care == Care::Alarms { own_phases } else { 0 }, watch)
     })?;
 
-    if let Some(frame) = frame {
-        ranks.iter_mut().for_each(|sweeps| totals::totals(sweeps, frame));
+    if let Blocks::Whole(whole) = &program.blocks {
+        ranks.iter_mut().for_each(|sweeps| totals::totals(sweeps, whole));
     }
     watch.all(Pass::Totals, &ranks)?;
 

@@ -31,7 +31,7 @@ impl Objective {
         let mut instructions: Vec<_> = ranks.map(|rank| hash_of(program.rank(rank), &[])).collect();
         // Blocks give other bits than plain ranks do.
         if let ebbtide_ir::Blocks::Whole(whole) = &program.blocks {
-            let WholeGrid { frame, program } = &**whole;
+            let WholeGrid { frame, program, .. } = &**whole;
             instructions
                 .extend([hash_of(program.clone(), &[]), Upload::of(&stored::naming(frame))]);
         }

@@ -19,7 +19,7 @@ pub(crate) fn gives_field(
         return Ok(match op {
             Op::Const(_) | Op::Window { .. } | Op::Spread { .. } => is_stated,
             Op::EmptyStack | Op::Row => is_stated,
-            Op::Broadcast => is_stated && is_flat(args[0]),
+            Op::Broadcast => is_stated && args[0].shape.last().is_none_or(|&columns| columns == 1),
             _ => false,
         });
     };

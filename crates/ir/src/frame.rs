@@ -35,6 +35,17 @@ impl Frame {
 pub struct WholeGrid {
     pub frame: Frame,
     pub program: RankProgram,
+    /// Along y and x, the near cells beyond each end of a periodic axis. They stand for those at the other.
+    #[serde(default)]
+    pub laps: [usize; 2],
+}
+
+impl WholeGrid {
+    /// The grid's own rows and columns in the frame.
+    pub fn own(&self) -> [Range<usize>; 2] {
+        let before = self.laps.map(|lap| lap + Frame::COMPUTED_HALOS * self.frame.halo);
+        [0, 1].map(|axis| before[axis]..self.frame.shape[axis].saturating_sub(before[axis]))
+    }
 }
 
 /// Whether a program runs on blocks.
@@ -52,7 +63,7 @@ impl Blocks {
     /// Later programs always have the types of the frame's masks, which are fields.
     pub(crate) fn mark_released_fields(&mut self) {
         let Self::Whole(whole) = self else { return };
-        let WholeGrid { frame, program } = Arc::make_mut(whole);
+        let WholeGrid { frame, program, .. } = Arc::make_mut(whole);
         let types = &mut program.tables.types;
         if !types.iter().any(|ty| ty.is_field) {
             types.iter_mut().for_each(|ty| ty.is_field = ty.shape.ends_with(&frame.shape));

@@ -172,7 +172,7 @@ pub enum Op {
     /// `(x, cells) -> y` takes a list of integers in their place, as `Spread` does too.
     Sample { cells: Arc<[usize]> },
     /// `(x) -> y`, of floats: zeros, to which the elements are added in order, where `Sample`
-    /// would read them.
+    /// would read them. Those cells start from -0, so that a lone element keeps its bits.
     Spread { cells: Arc<[usize]> },
 
     /// `(a, b, c) -> a * b + c` with one rounding, elementwise, with NumPy's broadcasting. If `scaled`,

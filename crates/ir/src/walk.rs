@@ -96,6 +96,14 @@ impl Inst {
         self.args.iter().copied().chain(self.op.blocks().flat_map(Block::captures))
     }
 
+    /// Whether blocks have its result only once all of them have come through its field.
+    pub fn sums_up(&self, tables: &Tables) -> bool {
+        match self.op {
+            Op::Reduce { .. } => tables[self.args[0]].is_field && !tables[self.outs[0]].is_field,
+            ref op => matches!(op, Op::Total | Op::Sample { .. }),
+        }
+    }
+
     /// Renames every value that it uses or defines, in nested blocks too.
     pub fn map_values(&mut self, rename: &mut impl FnMut(Value) -> Value) {
         self.args.iter_mut().for_each(|value| *value = rename(*value));

@@ -37,7 +37,8 @@ impl Emitter {
         }
         layered.dedup();
         let is_light = match op {
-            Op::Broadcast => true,
+            // A block would have to spread a line along its rows in each turn.
+            Op::Broadcast => !ty.is_field || self.tables[args[0]].is_field || !varies_by_row(&self.tables[args[0]]),
             // No kernel can add the margin of a block's frame for nothing.
             Op::Window { .. } => self.tables[args[0]].is_field || !ty.is_field,
             Op::Reshape => significant(&self.tables[args[0]]) == significant(ty),
@@ -75,6 +76,10 @@ impl Emitter {
             *arg = copy;
         }
     }
+}
+
+fn varies_by_row(ty: &Type) -> bool {
+    matches!(*ty.shape, [.., rows, _] if rows > 1)
 }
 
 fn long_axes(ty: &Type) -> usize {

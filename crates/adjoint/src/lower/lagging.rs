@@ -67,8 +67,11 @@ pub fn lag(rank: &mut Sweeps, sums: &Sums, frame: Option<&Frame>) {
 }
 
 fn lag_phase(phase: &mut Phase, tables: &Tables, sums: &Sums, most_deferred: usize) {
-    let leaves_fields = |op: &Op| matches!(op, Op::Total | Op::Sample { .. });
-    let makers = phase.first.insts.iter().filter(|inst| crate::contains(inst, &leaves_fields));
+    let makers = phase.first.insts.iter().filter(|inst| {
+        let mut sums_up = inst.sums_up(tables);
+        inst.op.blocks().for_each(|block| block.visit(&mut |x| sums_up |= x.sums_up(tables)));
+        sums_up
+    });
     let made = makers.flat_map(|inst| inst.outs.iter().copied());
     let pending = made.filter(|&value| tables[value].elements() <= most_deferred).collect();
     let can_wait = what_can_wait(&phase.first, &pending, sums);

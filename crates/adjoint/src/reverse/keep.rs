@@ -83,7 +83,10 @@ impl Reverser<'_> {
         match &inst.op {
             Op::When { .. } => false,
             Op::Repeat { .. } if self.activity.inst(inst, self.phase) => false,
-            Op::Custom { forward, .. } => forward.insts.iter().any(crate::communicates),
+            Op::Custom { forward, .. } => {
+                let sums = |inst| crate::contains(inst, &|op| *op == Op::Total);
+                forward.insts.iter().any(|inst| crate::communicates(inst) || sums(inst))
+            }
             _ if inst.outs.first().is_some_and(|out| self.summaries.contains(out)) => true,
             _ => crate::communicates(inst),
         }

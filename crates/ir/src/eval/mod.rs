@@ -295,8 +295,9 @@ impl Prepared {
             }
             Work::Spread(layer, cells) => {
                 out.fill(0.0);
-                let places = places(*layer, cells, args.get(1).map(|list| &list[..]))?;
-                args[0].iter().zip(places).for_each(|(x, at)| out[at] += x);
+                let places = || places(*layer, cells, args.get(1).map(|list| &list[..]));
+                places()?.take(args[0].len()).for_each(|at| out[at] = -0.0);
+                args[0].iter().zip(places()?).for_each(|(x, at)| out[at] += x);
             }
         }
         Ok(())

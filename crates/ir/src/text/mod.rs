@@ -38,6 +38,9 @@ impl Display for Program {
                 let Frame { shape, halo, near } = &whole.frame;
                 write!(f, "\nframe {shape:?} halo {halo} near ")?;
                 Printer::new(f, &whole.program.tables).data(near)?;
+                if whole.laps != [0; 2] {
+                    write!(f, " laps {} {}", whole.laps[0], whole.laps[1])?;
+                }
                 write!(f, " ").and_then(|()| whole.program.fmt(f))?;
             }
         }
@@ -141,9 +144,13 @@ impl std::str::FromStr for Program {
                     let shape = (*shape).try_into().map_err(|_| from.expected("two extents"))?;
                     let frame =
                         Frame { shape, halo: from.after("halo")?, near: from.after("near")? };
+                    let laps = match from.take("laps") {
+                        true => [Syntax::parse(from)?, Syntax::parse(from)?],
+                        false => [0; 2],
+                    };
                     let main = Block::parse(from)?;
                     let whole = RankProgram { main, tables: from.take_tables() };
-                    program.blocks = Blocks::Whole(WholeGrid { frame, program: whole }.into());
+                    program.blocks = Blocks::Whole(WholeGrid { frame, program: whole, laps }.into());
                 }
                 "reference" if program.reference.is_none() => {
                     let advice = Syntax::parse(from)?;

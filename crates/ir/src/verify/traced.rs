@@ -36,7 +36,7 @@ impl<'a> Job<'a> {
 
     pub fn verify_blocks(self, blocks: &'a Blocks) -> Result<(), VerifyError> {
         let Blocks::Whole(whole) = blocks else { return Ok(()) };
-        let WholeGrid { frame, program } = &**whole;
+        let WholeGrid { frame, program, laps } = &**whole;
         check_size(&frame.shape)?;
         let has_margin = frame.halo > 0 && frame.shape.iter().all(|&cells| cells > frame.halo);
         let is_ordered = frame.near.len() % 2 == 0 && frame.near.is_sorted_by(|a, b| a < b);
@@ -49,7 +49,8 @@ impl<'a> Job<'a> {
             };
             fits(row, 1, rows) && fits(column, run.len(), columns)
         };
-        let is_framed = has_margin && is_ordered && frame.near_runs().all(is_inside);
+        let has_laps = laps.iter().zip(frame.shape).all(|(&lap, cells)| lap < cells);
+        let is_framed = has_margin && has_laps && is_ordered && frame.near_runs().all(is_inside);
         require!(is_framed, Malformed, "a frame must list its near cells in order, with a margin");
         let mut fields = program.tables.types.iter().filter(|ty| ty.is_field);
         let are_framed = fields.all(|ty| ty.shape.ends_with(&frame.shape));

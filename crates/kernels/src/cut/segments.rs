@@ -64,7 +64,7 @@ pub fn arrange(block: &mut Block, tables: &Tables) {
             }
             _ if inst.outs.iter().any(|&out| tables[out].is_field) => (segment, Part::Work),
             _ if is_dense && !takes_field => (0, Part::Dense),
-            Op::Sample { .. } | Op::Total | Op::CountKinks => (segment, Part::Sink),
+            _ if inst.sums_up(tables) || inst.op == Op::CountKinks => (segment, Part::Sink),
             _ => (segment, Part::Rest),
         });
         makers.extend(inst.outs.iter().map(|&out| (out, at)));

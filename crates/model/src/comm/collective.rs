@@ -67,7 +67,10 @@ impl Comm {
     #[track_caller]
     pub(crate) fn tally(&self, layers: Traced) -> Traced {
         let call = self.collective("a solver's test on all the ranks of its `comm`".into());
+        let start = crate::trace::Moment::now().0;
         let request = call.engine_sum(layers, Type::new(DType::Float, &layers.shape()[..1]), 0);
+        let made = start..crate::trace::Moment::now().0;
+        crate::trace::with(|recorder| recorder.collections.push(made));
         call.replicated(request.wait().data, Reduction::Sum)
     }
 

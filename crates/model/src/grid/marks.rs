@@ -75,8 +75,8 @@ impl Grid {
         self.layout.has_inland
     }
 
-    pub(crate) fn is_periodic(&self) -> bool {
-        self.periodic.contains(&true)
+    pub(crate) fn periodic(&self) -> [bool; 2] {
+        self.periodic
     }
 
     /// Whether every tiling covers a cell.

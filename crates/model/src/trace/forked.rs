@@ -66,7 +66,7 @@ fn prove(
     lock(&job.notices).clear();
     let Ok(mut serial) = serial else { return Ok(None) };
     let [_, terms, _] = own::lines_of_terms(&serial);
-    if terms.is_empty() || standing::settle(&mut serial).is_err() {
+    if terms.is_empty() || lift::has_solver(&serial) || standing::settle(&mut serial).is_err() {
         return Ok(None);
     }
     let Some(wanted) = Wanted::of(&serial, leader) else { return Ok(None) };

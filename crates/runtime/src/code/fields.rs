@@ -4,7 +4,7 @@ use super::columns::Columns;
 use super::{Kind, Sizes};
 use ebbtide_blocks::Cells;
 use ebbtide_ir::{
-    Array, Block, Fused, Inst, Op, PreparedBlock, Selection, Sweeps, Tables, Threshold, Unary,
+    Array, Block, Fused, Inst, Op, PreparedBlock, Reduction, Selection, Sweeps, Tables, Threshold, Unary,
 };
 use std::sync::Arc;
 
@@ -36,6 +36,12 @@ pub enum FieldWork {
     Total {
         totals: usize,
     },
+    /// `(x) -> field`, where `lines` broadcasts `x` to one number for each layer and row.
+    Lines {
+        lines: PreparedBlock,
+    },
+    /// Along each row. Sums are exact.
+    Fold(Reduction),
     Sample(Arc<[usize]>),
     Spread {
         cells: Arc<[usize]>,
@@ -84,7 +90,7 @@ impl FieldWork {
 
 /// `None` if the instruction is the same on a block as anywhere.
 pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Kind> {
-    sizes.frame.as_ref()?;
+    let [rows, _] = sizes.frame.as_ref()?.shape;
     let layers = |value: &_| sizes.layers(tables, *value);
     let (from, to) = (inst.args.first().and_then(layers), inst.outs.first().and_then(layers));
     let keeps_elements = matches!(inst.op, Op::Reshape | Op::StopGradient | Op::Unary(Unary::Cast));
@@ -118,13 +124,26 @@ pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Ki
             layers,
         },
         (Op::Const(number), Some(layers)) => FieldWork::Fill(Array::filled(layers, number[0])),
-        (Op::Broadcast, Some(_)) if is_profile() => {
+        (Op::Broadcast, Some(_)) if from.is_none() => {
             let (x, field) = (&tables[inst.args[0]], &tables[inst.outs[0]]);
-            let shape = [&field.shape[..field.shape.len() - 2], &[1, 1]].concat();
+            let (layers, plane) = field.shape.split_at(field.shape.len() - 2);
+            let shape = [layers, &[if is_profile() { 1 } else { plane[0] }, 1]].concat();
             let mut own = Tables::default();
             let args = vec![own.new_value(x.clone())];
             let outs = vec![own.new_value(ebbtide_ir::Type::new(field.dtype, &shape))];
-            FieldWork::Broadcast { profile: alone(&Inst { args, outs, ..inst.clone() }, &own) }
+            let widened = alone(&Inst { args, outs, ..inst.clone() }, &own);
+            match is_profile() {
+                true => FieldWork::Broadcast { profile: widened },
+                false => FieldWork::Lines { lines: widened },
+            }
+        }
+        (Op::Total, None) if tables[inst.outs[0]].elements() == from? * rows && from > Some(0) => {
+            FieldWork::Fold(Reduction::Sum)
+        }
+        (&Op::Reduce { kind: kind @ (Reduction::Min | Reduction::Max), axis }, None)
+            if axis + 1 == tables[inst.args[0]].shape.len() && tables[inst.outs[0]].dtype == ebbtide_ir::DType::Float =>
+        {
+            FieldWork::Fold(kind)
         }
         (Op::Total, None) if from?.is_multiple_of(tables[inst.outs[0]].elements()) => {
             FieldWork::Total { totals: tables[inst.outs[0]].elements() }

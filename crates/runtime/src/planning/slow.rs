@@ -5,12 +5,14 @@ use crate::code::{FieldWork, Kind, Sizes, grid_cells, lower_on_fields};
 use ebbtide_blocks::Layout;
 use ebbtide_compiler::{compile_classes, frame_of};
 use ebbtide_ir::{
-    Block, Blocks, ClassedProgram, DType, Inst, Op, Phase, Program, Tables, Value, WholeGrid,
+    Block, Blocks, ClassedProgram, DType, Inst, Op, Phase, Program, Role, Tables, Value, WholeGrid,
 };
 use ebbtide_kernels::rows::RowKernel;
 
 /// With fewer cells, one thread does all the work anyway.
 const LEAST_CELLS: usize = 2048;
+/// The laps that a periodic axis must be as long as, so that they add at most a quarter to the work.
+const LEAST_PERIOD: usize = 8;
 /// A state with less padding than this takes no time or memory to speak of.
 const LEAST_PADDING_BYTES: usize = 256 << 10;
 /// The operations for each cell of a step that pay for taking it row by row.
@@ -28,6 +30,9 @@ pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String
     let Blocks::Whole(whole) = &program.blocks else { return None };
     if let Some(line) = mostly_padding(whole) {
         return Some(format!("{line}: plain ranks are quicker at so narrow a grid"));
+    }
+    if let Some(why) = too_small(whole) {
+        return Some(why);
     }
     (grid_cells(frame) >= LEAST_CELLS).then_some(())?;
     let floats = program.inputs.iter().filter(|(_, ty)| ty.dtype == DType::Float);
@@ -57,8 +62,22 @@ pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String
     ))
 }
 
+/// Laps, and a solver's waits, cost the same however small the grid is.
+fn too_small(whole @ WholeGrid { frame, program, laps }: &WholeGrid) -> Option<String> {
+    if whole.own().iter().zip(laps).any(|(own, lap)| own.len() < LEAST_PERIOD * lap) {
+        return Some("plain ranks are quicker at so short a periodic axis".into());
+    }
+    let mut solver = None;
+    program.main.visit(&mut |inst| {
+        let is_solver = matches!(inst.op, Op::Custom { role: Role::Solver, .. });
+        solver = solver.or(is_solver.then_some(inst.site.line));
+    });
+    let line = &program.tables.sites[solver.filter(|_| grid_cells(frame) < LEAST_CELLS)? as usize];
+    Some(format!("{line}: plain ranks are quicker at a solver on so small a grid"))
+}
+
 /// The first time loop whose state would have more padding than cells.
-fn mostly_padding(WholeGrid { frame, program }: &WholeGrid) -> Option<&str> {
+fn mostly_padding(WholeGrid { frame, program, .. }: &WholeGrid) -> Option<&str> {
     let (tables, layout) = (&program.tables, Layout::new(frame));
     let is_swollen = |inst: &&Inst| {
         let layers = inst.outs.iter().filter_map(|&out| tables[out].layers()).sum();

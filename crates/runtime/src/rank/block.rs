@@ -150,6 +150,10 @@ impl OnBlock {
             FieldWork::Broadcast { profile } => {
                 Array::holding(engine.fill(profile.eval(vec![first().clone()])?.remove(0)))
             }
+            FieldWork::Lines { lines } => {
+                Array::holding(engine.fill_rows(lines.eval(vec![first().clone()])?.remove(0)))
+            }
+            FieldWork::Fold(kind) => Array::holding(engine.fold_rows(field(first()), *kind)),
             FieldWork::Total { totals } => Array::holding(engine.total(field(first()), *totals)),
             FieldWork::Sample(cells) => {
                 let field = field(first());

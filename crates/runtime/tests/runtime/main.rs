@@ -4,6 +4,7 @@ mod backlog;
 mod block_shelves;
 mod blocks;
 mod bounds;
+mod channels;
 mod checkpoints;
 mod classes;
 mod divisions;

@@ -97,9 +97,14 @@ impl<'a> Writer<'a> {
         let grid = self.framing.grid;
         let around = [0, 1].map(|axis| {
             let [before, after] = fresh[axis].map(|cells| cells as isize);
-            (cell[axis] - after).max(0)..(cell[axis] + before + 1).min(grid.shape()[axis] as isize)
+            let (from, to) = (cell[axis] - after, cell[axis] + before + 1);
+            match grid.periodic()[axis] && before + after > 0 {
+                true => from..to,
+                false => from.max(0)..to.min(grid.shape()[axis] as isize),
+            }
         });
-        cells(&around).any(|[y, x]| grid.is_near(y as usize, x as usize))
+        let own = |axis: usize, at: isize| at.rem_euclid(grid.shape()[axis] as isize) as usize;
+        cells(&around).any(|[y, x]| grid.is_near(own(0, y), own(1, x)))
     }
 
     /// A field of truths, which is false but for a box that has these.
@@ -109,7 +114,27 @@ impl<'a> Writer<'a> {
     }
 
     fn copied_in(&mut self, x: Value, corner: [isize; 2]) -> Built<Value> {
-        self.moved(x, corner.map(|at| -at - self.framing.margin as isize), self.framing.shape)
+        self.moved(x, self.in_frame(corner).map(|at| -at), self.framing.shape)
+    }
+
+    fn in_frame(&self, cell: [isize; 2]) -> [isize; 2] {
+        [0, 1].map(|axis| cell[axis] + self.framing.corner[axis] as isize)
+    }
+
+    /// One rank has some cells of a periodic axis twice, in its tile and in its halo, and a frame has them
+    /// once. So a padded field may be given only what is the same all along that axis.
+    fn keep_period(&self, place: &Place, varies: [bool; 2]) -> Built<()> {
+        let Tile { y, x } = self.framing.grid.tile();
+        let breaks = |(axis, tile): (usize, Range<usize>)| {
+            let ([before, after], wanted) = (place.fresh[axis], &place.wanted[axis]);
+            let is_all = wanted.start <= tile.start as isize - before as isize
+                && wanted.end >= (tile.end + after) as isize;
+            self.framing.laps[axis] > 0 && before + after > 0 && (varies[axis] || !is_all)
+        };
+        match [y, x].into_iter().enumerate().any(breaks) {
+            true => self.refuse("work on a padded field that differs along a periodic axis"),
+            false => Ok(()),
+        }
     }
 
     /// Marks the wanted cells that matter, or those that lie so far from them.
@@ -248,6 +273,11 @@ impl<'a> Writer<'a> {
         if to.has != [true; 2] || reach > NEAR || is_spread || !cells(&to.wanted).all(is_right) {
             return Ok(None);
         }
+        // Rows that are shifted across a seam would leave the cells that `wanted` can mark.
+        let is_across = |axis: usize| self.framing.laps[axis] > 0 && by[axis] != 0;
+        if (0..2).any(|axis| is_across(axis) && (reach > self.framing.grid.halo() || to.fresh[axis] != [0; 2])) {
+            return Ok(None);
+        }
         let mut x = self.get(field, Held::Field)?;
         // Its transpose would otherwise bring in cells that a block does not compute.
         if reach > self.framing.grid.halo() && self.b.type_of(x).dtype == DType::Float {
@@ -272,6 +302,14 @@ impl<'a> Writer<'a> {
         if own == [1, 1] {
             return Ok(x);
         }
+        self.keep_period(place, own.map(|extent| extent > 1))?;
+        // A number for each row, such as a zonal mean, is spread along the row as that is made.
+        if own[1] == 1 && place.wanted[1].len() > NEAR {
+            let [rows, _] = self.framing.shape;
+            let by = [&vec![0; layers.len()][..], &[-self.in_frame(place.corner)[0], 0]].concat();
+            let line = self.b.window(x, &by, &with(&[rows, 1]))?;
+            return self.emit(Op::Broadcast, &[line], &Type::field(dtype, &with(&self.framing.shape)));
+        }
         let (mut corner, mut plane) = (place.corner, own);
         for axis in (0..2).filter(|&axis| own[axis] == 1) {
             (corner[axis], plane[axis]) = (place.wanted[axis].start, place.wanted[axis].len());
@@ -279,14 +317,12 @@ impl<'a> Writer<'a> {
         if plane != own {
             x = self.b.broadcast(x, &with(&plane))?;
         }
-        let (area, margin, frame) =
-            (area(corner, plane), self.framing.margin as isize, self.framing.shape);
-        let is_on_frame =
-            (0..2).all(|i| area[i].start >= -margin && area[i].end + margin <= frame[i] as isize);
+        let (area, frame) = (area(self.in_frame(corner), plane), self.framing.shape);
+        let is_on_frame = (0..2).all(|i| area[i].start >= 0 && area[i].end <= frame[i] as isize);
         if dtype != DType::Float || plane[0].min(plane[1]) > NEAR || !is_on_frame {
             return self.copied_in(x, corner);
         }
-        let number = |[y, x]: [isize; 2]| (y + margin) as usize * frame[1] + (x + margin) as usize;
+        let number = |[y, x]: [isize; 2]| y as usize * frame[1] + x as usize;
         let list = self.b.reshape(x, &with(&[plane[0] * plane[1]]))?;
         let op = Op::Spread { cells: cells(&area).map(number).collect() };
         self.emit(op, &[list], &Type::field(dtype, &with(&frame)))
@@ -313,6 +349,7 @@ impl<'a> Writer<'a> {
             return Ok(base);
         }
         let inner = Place { corner, wanted, ..place.clone() };
+        self.keep_period(&inner, [false; 2])?;
         let (is_set, part) = (self.wanted(&inner, [0; 2])?, self.put(inst.args[1], &inner)?);
         let region = [layers, &whole(&self.framing.shape)].concat();
         let is_all = region == whole::<Span>(&self.b.type_of(base).shape);
@@ -342,7 +379,7 @@ impl<'a> Writer<'a> {
             return self.refuse("a slice of cells that are far inland, or are in a stale halo");
         }
         let (x, plane) = (self.get(field, Held::Field)?, place.part(self.shape(field)).1);
-        let x = self.moved(x, place.corner.map(|at| at + self.framing.margin as isize), plane)?;
+        let x = self.moved(x, self.in_frame(place.corner), plane)?;
         self.emit(inst.op.clone(), &[x], &self.ty(out, Held::AsWritten)).map(Some)
     }
 }

@@ -3,7 +3,6 @@
 //! A field is right only where the proof shows that the ranks' are: on the near cells, and in their
 //! fresh halos. So all that leaves the fields is first selected to those, or discards the rest.
 
-use super::bounds::ONLY_COMPARED;
 use super::frame::Cells;
 use super::needs::Call;
 use super::writer::{Held, Writer};
@@ -25,13 +24,13 @@ impl Writer<'_> {
     /// An argument of an operation that broadcasts it to a field.
     fn operand(&mut self, value: Value) -> Built<Value> {
         match self.held(value).0 {
-            Held::Flat => self.get(value, Held::Flat),
+            Held::Flat | Held::Extreme(_) => self.get(value, Held::Flat),
             Held::AsWritten | Held::Later => self.on_frame(value),
             _ => self.get(value, Held::Field),
         }
     }
 
-    fn zero_outside(&mut self, cells: Cells, x: Value) -> Built<Value> {
+    pub fn zero_outside(&mut self, cells: Cells, x: Value) -> Built<Value> {
         let zero = self.b.zeros(&Type::scalar(self.b.type_of(x).dtype))?;
         self.b.select(self.mask(cells), x, zero)
     }
@@ -57,7 +56,7 @@ impl Writer<'_> {
     }
 
     fn on_grid(&mut self, field: Value) -> Built<Value> {
-        self.moved(field, [self.framing.margin as isize; 2], self.framing.grid.shape())
+        self.moved(field, self.framing.corner.map(|at| at as isize), self.framing.grid.shape())
     }
 
     pub fn called(&mut self, call: Call, out: Value) -> Built<(Held, Value)> {
@@ -84,13 +83,21 @@ impl Writer<'_> {
             Call::Extreme(Some(kind), tile) if ty.dtype == DType::Float => {
                 (Held::Extreme(kind), self.get(tile, Held::Field)?)
             }
-            Call::Extreme(..) => return self.refuse(ONLY_COMPARED),
-            Call::SumAlong(axis, x) => {
+            Call::Extreme(..) => return self.refuse("the place of an extreme, or that of integers"),
+            Call::SumAlong(1, x) => {
+                let field = self.get(x, Held::Field)?;
+                let (cells, layers) = (self.zero_outside(Cells::Counted, field)?, ty.shape.len() - 1);
+                let rows = [&ty.shape[..layers], &self.framing.shape[..1]].concat();
+                let sums = self.emit(Op::Total, &[cells], &Type::new(DType::Float, &rows))?;
+                let offset = [vec![0; layers], vec![self.framing.corner[0] as isize]].concat();
+                (Held::AsWritten, self.b.window(sums, &offset, &ty.shape)?)
+            }
+            Call::SumAlong(_, x) => {
                 let field = self.get(x, Held::Field)?;
                 let cells = self.on_grid(field)?;
                 let mut order = Vec::from_iter(0..=ty.shape.len());
-                order[ty.shape.len() - 1..].rotate_left(1 - axis);
-                let runs = if axis == 1 { cells } else { self.b.transpose(cells, &order)? };
+                order[ty.shape.len() - 1..].rotate_left(1);
+                let runs = self.b.transpose(cells, &order)?;
                 (Held::AsWritten, self.emit(Op::Total, &[runs], &ty)?)
             }
             Call::Collect(samples) => (Held::AsWritten, self.get(samples, Held::AsWritten)?),
@@ -107,13 +114,14 @@ impl Writer<'_> {
     /// The row-major places of some cells. Those that are off the grid come to its margin.
     fn places(&mut self, cells: [Value; 2]) -> Built<Value> {
         let mut place = self.b.zeros(&Type::scalar(DType::Int))?;
-        for (list, extent) in cells.into_iter().zip(self.framing.shape) {
+        for ((list, extent), corner) in
+ cells.into_iter().zip(self.framing.shape).zip(self.framing.corner) {
             let list = self.get(list, Held::AsWritten)?;
             let mut with = |f, x, number: usize| {
                 let number = self.b.constant(&Type::scalar(DType::Int), &[number as f64])?;
                 self.b.binary(f, x, number)
             };
-            let list = with(Binary::Add, list, self.framing.margin)?;
+            let list = with(Binary::Add, list, corner)?;
             let list = with(Binary::Max, list, 0)?;
             let list = with(Binary::Min, list, extent - 1)?;
             let before = with(Binary::Mul, place, extent)?;
@@ -137,7 +145,7 @@ impl Writer<'_> {
         let picks = whole(&input.shape()[usize::from(record.is_some())..]);
         let cells =
             self.b.read(input.name(), &Type::new(input.dtype(), input.shape()), &picks, record)?;
-        let field = self.moved(cells, [-(self.framing.margin as isize); 2], self.framing.shape)?;
+        let field = self.moved(cells, self.framing.corner.map(|at| -(at as isize)), self.framing.shape)?;
         let Some(fill) = fill else { return Ok(field) };
         let plane = *input.shape().last_chunk::<2>().expect("it is a map");
         let is_staggered = plane != self.framing.grid.shape();
@@ -201,10 +209,14 @@ impl Writer<'_> {
     /// The exact sums of a value on all ranks.
     fn total(&mut self, value: Value, shape: &[usize]) -> Built<Value> {
         let terms = match (self.held(value), self.layout(value)) {
-            ((Held::Sum, x), _)
-            | ((Held::Field, x), Some(Layout::Field { is_zero_on_land: true, .. })) => x,
+            ((Held::Sum, x), _) => x,
+            ((Held::Field, x), Some(Layout::Field { is_zero_on_land: true, .. }))
+                if !self.framing.has_laps() =>
+            {
+                x
+            }
             ((Held::Field, x), _) if self.forms.subtotal(value).is_some() => {
-                self.zero_outside(Cells::Near, x)?
+                self.zero_outside(Cells::Counted, x)?
             }
             _ => self.get(value, Held::AsWritten)?,
         };
@@ -247,7 +259,7 @@ impl Writer<'_> {
                     return self.refuse("a check of cells far inland, unless `where` masks them");
                 }
                 let (holds, cells) =
-                    (self.held(x).1, if self.pad(x) > 0 { Cells::Padded } else { Cells::Near });
+                    (self.held(x).1, if self.pad(x) > 0 { Cells::Padded } else { Cells::Counted });
                 let fails = self.b.unary(Unary::Not, holds)?;
                 self.none_of(cells, fails).and_then(|x| self.b.check(x, message))
             }

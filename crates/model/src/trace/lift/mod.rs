@@ -3,7 +3,7 @@
 //! That is done only if all that the job's ranks do is proved to be what that rank does. `needs`
 //! finds the instructions that matter, `writer` and `fields` write them again by their forms, and
 //! `frame` has the cells that they then work on. `inland` sees that no check needs others. `boxes`
-//! puts edges and whole arrays on the frame.
+//! puts edges and whole arrays on the frame, and `seams` joins the ends of a periodic axis.
 
 mod bounds;
 mod boxes;
@@ -11,6 +11,8 @@ mod fields;
 mod frame;
 mod inland;
 mod needs;
+mod seams;
+mod solvers;
 mod writer;
 
 use super::proof::Effects;
@@ -19,6 +21,7 @@ use crate::Grid;
 use crate::grid::Origin;
 use ebbtide_ir::*;
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
 /// `serial` is the model on one rank, or how it fails there.
 pub(super) fn lift(job: &Trace, serial: Result<&Trace, &String>) -> Blocks {
@@ -31,19 +34,31 @@ pub(super) fn lift(job: &Trace, serial: Result<&Trace, &String>) -> Blocks {
 
 fn whole_grid(job: &Trace, serial: &Trace) -> Result<WholeGrid, String> {
     let grid = Grid::first_of(&serial.recorders[0]).ok_or("the model has no fields of a grid")?;
-    if grid.is_periodic() {
-        return Err("the grid is periodic".into());
-    }
     let strays = |trace| {
         let trace: &Trace = trace;
         (0..trace.marks.len()).into_par_iter().find_map_first(|rank| first_stray(trace, rank))
     };
     strays(serial).or_else(|| strays(job)).map_or(Ok(()), Err)?;
     let effects = Effects::of(job, serial).ok_or("the ranks do not all share one grid")?;
-    if let Some((line, what)) = effects.first_unproved() {
+    let unproved = match has_solver(serial) {
+        true => Effects::first_unproved_with_solvers(job, serial),
+        false => effects.first_unproved(),
+    };
+    if let Some((line, what)) = unproved {
         return Err(format!("{line}: this keeps {what} from being proved the same on any ranks"));
     }
     writer::write(serial, grid)
+}
+
+pub(super) fn has_solver(serial: &Trace) -> bool {
+    let mut found = false;
+    serial.program.ranks[0].main.visit(&mut |inst| found |= is_solver(&inst.op));
+    found
+}
+
+/// Whether it is a part of one of the library's linear solvers.
+pub(super) fn is_solver(op: &Op) -> bool {
+    matches!(op, Op::Custom { role: Role::Solver | Role::Solution | Role::Test, .. })
 }
 
 /// The first thing that a rank does of which the proof says nothing.
@@ -56,6 +71,13 @@ pub(super) fn first_stray(trace: &Trace, rank: usize) -> Option<String> {
     });
     let calls = Vec::from_iter(exchanges.chain(&recorder.collections));
     let is_grids = |inst: &Inst| calls.iter().any(|made| made.contains(&inst.outs[0].0));
+    // The noise by which a rule tests a matrix takes the rank's place among the others.
+    let mut tests = FxHashSet::<&Value>::default();
+    main.visit(&mut |inst| {
+        if let Op::Custom { reverse, role: Role::Test, .. } = &inst.op {
+            reverse.visit(&mut |inst| tests.extend(&inst.outs));
+        }
+    });
     let (mut first, mut last) = (None, None);
     main.visit(&mut |inst| {
         // A sum's proof is that of what was given to it just before.
@@ -69,9 +91,11 @@ pub(super) fn first_stray(trace: &Trace, rank: usize) -> Option<String> {
                 return;
             }
             Op::FinishSum { .. } => return,
+            op if op.communicates() && tests.contains(&inst.outs[0]) => return,
             op if op.communicates() && !is_grids(inst) => "a message that is not the grid's",
             Op::AddMisfit if own::is_own(inst, &trace.marks[rank]) => "a rank's own term",
-            Op::Custom { .. } | Op::FixedPoint { .. } => "a solver or a custom rule",
+            op if is_solver(op) => return,
+            Op::Custom { .. } | Op::FixedPoint { .. } => "a fixed point or a custom rule",
             _ => return,
         };
         first.get_or_insert_with(|| {

@@ -28,6 +28,7 @@ pub enum Call<'a> {
 pub struct Needs<'a> {
     calls: FxHashMap<Value, Call<'a>>,
     values: FxHashSet<Value>,
+    main: &'a Block,
 }
 
 impl<'a> Needs<'a> {
@@ -62,7 +63,7 @@ impl<'a> Needs<'a> {
             _ => {}
         });
         // A loop's state may be needed only by a later turn.
-        let (mut needs, mut before) = (Self { calls, values: FxHashSet::default() }, None);
+        let (mut needs, mut before) = (Self { calls, values: FxHashSet::default(), main }, None);
         while before.replace(needs.values.len()) != Some(needs.values.len()) {
             needs.follow(main);
         }
@@ -71,6 +72,20 @@ impl<'a> Needs<'a> {
 
     pub fn call(&self, inst: &Inst) -> Option<Call<'a>> {
         self.calls.get(inst.outs.first()?).copied()
+    }
+
+    /// Whether an instruction's result goes only into comparisons, perhaps by way of other factors.
+    pub fn only_compares(&self, maker: &Inst) -> bool {
+        let (x, mut only) = (maker.outs[0], true);
+        self.main.visit(&mut |inst| {
+            only &= !inst.op.blocks().any(|block| block.results.contains(&x));
+            only &= match inst.op {
+                _ if !inst.args.contains(&x) => true,
+                Op::Binary(Binary::Mul | Binary::Div) => self.only_compares(inst),
+                ref op => matches!(op, Op::Binary(Binary::Less | Binary::LessEqual)),
+            };
+        });
+        only
     }
 
     pub fn has(&self, value: Value) -> bool {
@@ -116,6 +131,9 @@ impl<'a> Needs<'a> {
                     let [firsts, nexts] =
                         [&inst.args, &body.results].map(|x| self.carried(inst, x));
                     [outs.collect(), tests, firsts, nexts].concat()
+                }
+                (None, Op::Custom { forward, reverse, .. }) => {
+                    [&inst.args[..], &forward.results, &reverse.results].concat()
                 }
                 (None, _) => inst.args.clone(),
             };

@@ -1,6 +1,5 @@
 //! Writes one rank's instructions again: its loops, its branches, and all that has no field.
 
-use super::bounds::ONLY_COMPARED;
 use super::boxes::Place;
 use super::frame::{Cells, Framing};
 use super::needs::Needs;
@@ -63,6 +62,10 @@ pub fn write(serial: &Trace, grid: &Grid) -> Result<WholeGrid, String> {
     };
     let mut written = || {
         for cells in Cells::ALL {
+            if cells == Cells::Counted && !framing.has_laps() {
+                writer.masks.push(writer.mask(Cells::Near));
+                continue;
+            }
             let marks = Vec::from_iter(framing.marks(cells).into_iter().map(f64::from));
             writer
                 .masks
@@ -72,11 +75,14 @@ pub fn write(serial: &Trace, grid: &Grid) -> Result<WholeGrid, String> {
         std::mem::take(&mut writer.b).finish()
     };
     let mut program = written().map_err(|error| error.to_string())?;
+    if framing.has_laps() {
+        super::seams::join(&mut program, framing);
+    }
     let mut used = FxHashSet::<Value>::default();
     program.main.visit(&mut |inst| used.extend(&inst.args));
     let is_idle = |x: &Value| writer.masks.contains(x) && !used.contains(x);
     program.main.insts.retain(|inst| !inst.outs.iter().any(is_idle));
-    Ok(WholeGrid { frame: framing.frame(), program })
+    Ok(WholeGrid { frame: framing.frame(), program, laps: framing.laps })
 }
 
 impl Writer<'_> {
@@ -97,7 +103,7 @@ impl Writer<'_> {
         self.values[&value]
     }
 
-    fn holding(&self, value: Value) -> Held {
+    pub fn holding(&self, value: Value) -> Held {
         match self.forms.of(value).map(|form| form.layout) {
             Some(Layout::Field { .. }) => Held::Field,
             Some(Layout::Whole { flat: 2 }) => Held::Flat,
@@ -130,7 +136,10 @@ impl Writer<'_> {
                 self.b.constant(&ty, &[number])
             }
             Held::Flat => self.emit(Op::Broadcast, &[x], &ty),
-            Held::Extreme(_) => self.refuse(ONLY_COMPARED),
+            Held::Extreme(kind) => {
+                let x = self.extreme(kind, x)?;
+                if ty.shape.is_empty() { Ok(x) } else { self.emit(Op::Broadcast, &[x], &ty) }
+            }
             _ => self.refuse("work on a field that is not the same in every cell"),
         }
     }
@@ -166,7 +175,7 @@ impl Writer<'_> {
             && inst.args.iter().any(has_box)
     }
 
-    fn all(&mut self, values: &[Value], wanted: &[Held]) -> Built<Vec<Value>> {
+    pub fn all(&mut self, values: &[Value], wanted: &[Held]) -> Built<Vec<Value>> {
         values.iter().zip(wanted).map(|(&value, &held)| self.get(value, held)).collect()
     }
 
@@ -174,21 +183,22 @@ impl Writer<'_> {
         Ok(self.b.infer(op, args, Some(ty))?[0])
     }
 
-    fn set(&mut self, values: &[Value], held: &[Held], to: &[Value]) {
+    pub fn set(&mut self, values: &[Value], held: &[Held], to: &[Value]) {
         self.values
             .extend(values.iter().copied().zip(held.iter().copied().zip(to.iter().copied())));
     }
 
-    fn at(&mut self, inst: &Inst) {
+    pub fn at(&mut self, inst: &Inst) {
         self.b.set_site(&self.forms.tables.sites[inst.site.line as usize]);
     }
 
-    fn insts(&mut self, block: &Block) -> Built<()> {
+    pub fn insts(&mut self, block: &Block) -> Built<()> {
         block.insts.iter().filter(|inst| self.needs.keeps(inst)).try_for_each(|inst| {
             self.at(inst);
             match &inst.op {
                 Op::When { then, otherwise } => self.when(inst, [then, otherwise]),
                 Op::TimeLoop { body, .. } | Op::Repeat { body, .. } => self.looped(inst, body),
+                Op::Custom { forward, reverse, role } => self.solver(inst, [forward, reverse], *role),
                 result_ops!() => self.effect(inst),
                 _ if self.is_for_later(inst) => {
                     self.values.insert(inst.outs[0], (Held::Later, inst.outs[0]));
@@ -213,8 +223,8 @@ impl Writer<'_> {
         let ty = self.ty(out, held);
         if let Some(call) = self.needs.call(inst) {
             return self.called(call, out);
-        } else if let Some(made) = self.on_extreme(inst) {
-            return made;
+        } else if let Some(made) = self.on_extreme(inst)? {
+            return Ok(made);
         } else if held == Held::Field {
             return Ok((held, self.on_field(inst, &ty)?));
         } else if let Some(sum) = self.subtotal(inst)? {
@@ -225,7 +235,7 @@ impl Writer<'_> {
         let made = match &inst.op {
             op if op.communicates() => return self.refuse("a request that is carried"),
             Op::Const(numbers) if held == Held::Flat && !numbers.is_empty() => {
-                let layers = numbers.iter().step_by((numbers.len() / ty.elements()).max(1));
+                let layers = numbers.iter().step_by((numbers.len() / ty.elements().max(1)).max(1));
                 self.b.constant(&ty, &Vec::from_iter(layers.copied()))?
             }
             Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast | Op::StopGradient
@@ -247,8 +257,15 @@ impl Writer<'_> {
         self.b.infer(inst.op.clone(), &[x], None).map(drop)
     }
 
+    /// Opens a nested block, whose parameters stand for these of the trace.
+    pub fn open(&mut self, params: &[Value], held: &[Held]) {
+        let types = Vec::from_iter(params.iter().zip(held).map(|(&x, &held)| self.ty(x, held)));
+        let given = self.b.open(&types);
+        self.set(params, held, &given);
+    }
+
     /// Writes the rest of a nested block that has been opened, and closes it.
-    fn finish(
+    pub fn finish(
         &mut self,
         of: &Inst,
         block: &Block,
@@ -286,9 +303,7 @@ impl Writer<'_> {
             &kept(&inst.args, turns),
             &[&[Held::AsWritten][..turns], &held[turns..]].concat(),
         )?;
-        let types = Vec::from_iter(params.iter().zip(&held).map(|(&x, &held)| self.ty(x, held)));
-        let given = self.b.open(&types);
-        self.set(&params, &held, &given);
+        self.open(&params, &held);
         let results = [&[Held::AsWritten], &held[turns..]].concat();
         let body = self.finish(inst, body, &kept(&body.results, 1), &results)?.into();
         let op = match inst.op {

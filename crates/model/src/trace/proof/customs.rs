@@ -1,13 +1,16 @@
 //! The forms of a function with a custom rule. The rule need not be the function's derivative, so
 //! it must itself do on any ranks what it does on one.
 
-use super::forms::{Forms, Layout, Layout::*};
+use super::forms::{Forms, Kind, Layout, Layout::*};
+use super::within::Placing;
+use crate::trace::lift::is_solver;
 use crate::trace::terms::{Mark, hash};
 use ebbtide_ir::*;
 use rustc_hash::FxHashSet;
 
 impl<'a> Forms<'a> {
     pub(super) fn custom(&mut self, inst: &Inst, [forward, rule]: [&'a Block; 2], depth: usize) {
+        let start = self.effects.len();
         self.hand_on(&inst.args, &forward.params, inst.site);
         self.block(forward, depth);
         let mut made = rule.insts.iter().flat_map(|inst| &inst.outs);
@@ -30,6 +33,27 @@ impl<'a> Forms<'a> {
             self.rounded.extend(self.rounded.contains(&result).then_some(out));
             self.note_loss(out, &[&[result], &rule.results[..]].concat(), inst.site);
         }
+        let checks = self.effects[start..].iter_mut().filter(|effect| effect.kind == Kind::Check);
+        checks.filter(|_| is_solver(&inst.op)).for_each(|effect| effect.kind = Kind::Trial);
+    }
+
+    /// On one rank, for blocks. They run its rule too, which takes the cotangent of a tile.
+    pub(super) fn solver(&mut self, inst: &Inst, [forward, rule]: [&'a Block; 2], depth: usize) {
+        let as_field = |this: &mut Self, from: Value, to: Value| {
+            this.copy(from, to);
+            this.like_field(from).into_iter().for_each(|form| this.set(to, Some(form)));
+            this.note_loss(to, &[from], inst.site);
+        };
+        inst.args.iter().zip(&forward.params).for_each(|(&x, &to)| as_field(self, x, to));
+        self.block(forward, depth);
+        forward.results.iter().zip(&inst.outs).for_each(|(&x, &to)| as_field(self, x, to));
+        let (given, cotangents) = rule.params.split_at(inst.args.len() + inst.outs.len());
+        self.hand_on(&[&forward.params[..], &inst.outs].concat(), given, inst.site);
+        for (&cotangent, &out) in cotangents.iter().zip(&inst.outs) {
+            let form = |(formula, at): (u64, Placing)| (hash(("cotangent", formula)), at.settled());
+            self.set_placed(cotangent, self.placed(out).map(form));
+        }
+        self.block(rule, depth + 1);
     }
 
     /// Whether a rule that has been followed plainly gives zeros if its `count` cotangents are zero.

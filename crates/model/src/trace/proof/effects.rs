@@ -54,6 +54,17 @@ impl<'a> Listed<'a> {
     }
 }
 
+impl Kind {
+    fn in_words(&self) -> String {
+        match self {
+            Self::Term => "the misfit".into(),
+            Self::Record(name) => format!("the output `{name}`"),
+            Self::Check | Self::Trial => "a check or the end of a loop".into(),
+            Self::Call => "an exchange or a collective".into(),
+        }
+    }
+}
+
 struct Count<'a> {
     times: usize,
     share: Option<Share>,
@@ -137,13 +148,23 @@ impl<'a> Effects<'a> {
             .or_else(|| Some((self.adds_up().err()?, Kind::Term)))
             .or_else(|| Some((self.checks_all().err()?, Kind::Check)))
             .or_else(|| self.unwritten().next().map(|(x, line)| (line, Kind::Record(x.clone()))))?;
-        let what = match kind {
-            Kind::Term => "the misfit".into(),
-            Kind::Record(name) => format!("the output `{name}`"),
-            Kind::Check => "a check or the end of a loop".into(),
-            Kind::Call => "an exchange or a collective".into(),
-        };
-        Some((line, what))
+        Some((line, kind.in_words()))
+    }
+
+    /// The same if the model has solvers. The ranks must then pass the proof for plain ranks, which knows
+    /// of those, and make one rank's checks. Blocks run all of that rank's solvers, which must have forms.
+    pub fn first_unproved_with_solvers(job: &'a Trace, serial: &'a Trace) -> Option<(&'a str, String)> {
+        let lifted = Listed::new(serial, 0, Forms::new(serial).effects);
+        let formless = lifted.effects.iter().find(|effect| effect.part.is_none());
+        let formless = formless.map(|effect| (lifted.placed(effect).1, effect.kind.clone()));
+        let (line, kind) = formless.or_else(|| {
+            let all = (job.recorders.len() > 1).then(|| Self::with_all_rules(job, serial))?;
+            (all.calls_agree().err().map(|line| (line, Kind::Call)))
+                .or_else(|| Some((all.adds_up().err()?, Kind::Term)))
+                .or_else(|| Some((all.checks_all().err()?, Kind::Check)))
+                .or_else(|| all.unwritten().next().map(|(x, line)| (line, Kind::Record(x.clone()))))
+        })?;
+        Some((line, kind.in_words()))
     }
 
     pub(super) fn calls_agree(&self) -> Proved<'a> {

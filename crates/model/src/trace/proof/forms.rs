@@ -9,6 +9,7 @@ use super::{Claim, How, Share, Subject};
 use crate::Grid;
 use crate::grid::Origin;
 use crate::mesh::OnMesh;
+use crate::trace::lift::is_solver;
 use crate::trace::terms::{Mark, Marks, hash};
 use crate::trace::{Recorder, Trace};
 use ebbtide_ir::*;
@@ -59,6 +60,8 @@ pub(super) enum Kind {
     Record(Arc<str>),
     /// A check, or the test that ends a time loop.
     Check,
+    /// A check within one of the library's solvers, which may rest on noise that differs with the ranks.
+    Trial,
     /// What a rank gives to an exchange or a collective. Their results have a form on the
     /// understanding that all ranks give the same.
     Call,
@@ -77,6 +80,8 @@ pub(super) struct Effect {
 pub(super) enum Rules<'a> {
     /// Blocks make every total exact, where plain ranks round their subtotals.
     ForBlocks,
+    /// The same for the run that they take their instructions from, with its solvers'.
+    ForLift,
     /// The same ones, for plain ranks.
     Few,
     All(&'a Cuts<'a>),
@@ -97,6 +102,7 @@ pub(in crate::trace) struct Forms<'a> {
     pub(super) cuts: Option<&'a Cuts<'a>>,
     pub(super) cuts_made: FxHashSet<Cut>,
     is_for_blocks: bool,
+    is_for_lift: bool,
     /// The subtotals whose rounding depends on the division.
     pub(super) rounded: FxHashSet<Value>,
     pub(super) candidates: FxHashMap<Value, Candidates>,
@@ -113,7 +119,7 @@ pub(in crate::trace) struct Forms<'a> {
 impl<'a> Forms<'a> {
     /// Of one rank, for blocks.
     pub fn new(serial: &'a Trace) -> Self {
-        Self::of_serial(serial, Rules::ForBlocks, &[])
+        Self::of_serial(serial, Rules::ForLift, &[])
     }
 
     pub(super) fn of_serial(trace: &'a Trace, rules: Rules<'a>, missed: &[Value]) -> Self {
@@ -150,7 +156,8 @@ impl<'a> Forms<'a> {
             effects,
             cuts: if let Rules::All(cuts) = rules { Some(cuts) } else { None },
             cuts_made,
-            is_for_blocks: matches!(rules, Rules::ForBlocks),
+            is_for_blocks: matches!(rules, Rules::ForBlocks | Rules::ForLift),
+ is_for_lift: matches!(rules, Rules::ForLift),
             rounded,
             candidates,
             steps,
@@ -268,6 +275,9 @@ impl<'a> Forms<'a> {
                 Op::Custom { forward, reverse, .. } if self.cuts.is_some() => {
                     self.custom(inst, [forward, reverse], depth)
                 }
+                op @ Op::Custom { forward, reverse, .. } if self.is_for_lift && is_solver(op) => {
+                    self.solver(inst, [forward, reverse], depth)
+                }
                 Op::Custom { forward, .. } => self.block(forward, depth),
                 Op::AddMisfit if crate::trace::own::is_uncompared(inst, self.tables) => {}
                 Op::AddMisfit if self.tables[inst.args[0]].elements() > 0 => {
@@ -341,6 +351,8 @@ impl<'a> Forms<'a> {
                 let part = self.divided_form(given);
                 self.call(part.map(|(formula, _)| hash((call, formula))), given, site);
             }
+            // Blocks make the same noise as one rank.
+            Some(Mark::Claims(claim)) if self.is_for_lift && matches!(claim.subject, Subject::Found) => {}
             Some(Mark::Claims(claim)) => {
                 let form = self.claimed(claim);
                 let form = form.map(|x| Form { formula: self.numbered(x.formula), ..x });

@@ -5,6 +5,7 @@ mod edges;
 mod lifted;
 mod obstacles;
 mod operations;
+mod seams;
 
 use crate::harness::*;
 use ebbtide_ir::{Block, Blocks, Frame, Inst, Op, Program, RankProgram, Tables, WholeGrid};
@@ -100,7 +101,7 @@ fn assert_lifts(model: Model) {
 
 /// The program as a block may run it: each field holds garbage beyond the exact cells, and what
 /// leaves the fields takes those for zeros.
-fn with_garbage(WholeGrid { frame, program }: &WholeGrid) -> RankProgram {
+fn with_garbage(WholeGrid { frame, program, .. }: &WholeGrid) -> RankProgram {
     let (RankProgram { mut tables, mut main }, columns) = (program.clone(), frame.shape[1]);
     let (mut exact, reach) = (vec![0.0; frame.cells()], Frame::EXACT_HALOS * frame.halo);
     for cell in frame.near_runs().flatten() {
@@ -134,9 +135,14 @@ fn spoil(block: &mut Block, tables: &mut Tables, exact: ebbtide_ir::Value) {
             inst.outs[0] = tables.new_value(ty);
             after.extend(fill(tables, inst.outs[0], out, garbage));
         } else if takes && !has_blocks {
-            assert!(matches!(inst.op, Op::Total | Op::Sample { .. } | Op::Window { .. }));
+            let nothing = match inst.op {
+                Op::Reduce { kind: Reduction::Max, .. } => f64::NEG_INFINITY,
+                Op::Reduce { kind: Reduction::Min, .. } => f64::INFINITY,
+                Op::Total | Op::Sample { .. } | Op::Window { .. } => 0.0,
+                ref op => panic!("{op:?} takes a field"),
+            };
             let seen = tables.new_value(tables[inst.args[0]].clone());
-            block.insts.extend(fill(tables, std::mem::replace(&mut inst.args[0], seen), seen, 0.0));
+            block.insts.extend(fill(tables, std::mem::replace(&mut inst.args[0], seen), seen, nothing));
         }
         block.insts.push(inst);
         block.insts.extend(after);

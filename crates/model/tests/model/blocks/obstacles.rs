@@ -84,29 +84,13 @@ fn messages_must_be_the_grids_and_those_of_one_rank() {
 
 #[test]
 fn what_blocks_lack_is_named() {
-    assert_stands_in_the_way(&[1, 4], "extreme", |grid, u| u / grid.max(u).value);
     assert_stands_in_the_way(&[1, 4], "extreme", |grid, u| u * grid.max(u).index.lt(9));
-    assert_stands_in_the_way(&[1, 4], "extreme", |grid, u| u * (grid.max(u).value * -2.0).lt(1.0));
-    assert_stands_in_the_way(&[1, 4], "extreme", |grid, u| u * (2.0 / grid.max(u).value).lt(1.0));
-    assert_stands_in_the_way(&[1, 4], "extreme", |grid, u| {
-        u * grid.min(u).value.lt(grid.max(u).value)
-    });
-    assert_stands_in_the_way(&[1, 4], "extreme", |grid, u| {
-        record("most", grid.max(u).value);
-        u
-    });
     assert_stands_in_the_way(&[1, 4], "integers", |_, u| u * (u.gt(0.5).cast(DType::Int) + 1));
     assert_stands_in_the_way(&[1, 4], "custom", |_, u| custom(u, |u| u.sin(), |_, _, g| g));
     assert_stands_in_the_way(&[1, 4], "own", |_, u| {
         add_own_misfit(u);
         u
     });
-    let program = traced(2, &|comm| {
-        let grid =
-            Grid::new(comm, SHAPE, GridOptions { periodic: [false, true], ..Default::default() });
-        add_misfit(grid.read(&input("x")));
-    });
-    assert_eq!(program.blocks, Blocks::Obstacle("the grid is periodic".into()));
 }
 
 #[test]
