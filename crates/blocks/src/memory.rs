@@ -2,16 +2,21 @@
 
 use crate::order::Uses;
 use ebbtide_kernels::rows::GROUP;
-use memmap2::{Advice, MmapMut};
+use memmap2::{Advice, MmapMut, UncheckedAdvice};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// A line of the cache. A group takes one for each of its layers.
 pub type Line = [f64; GROUP];
 
 const PAGE: usize = 4096;
+const HUGE_PAGE: usize = 2 << 20;
+/// Buffers of these sizes are made several at a time, so that they too have huge pages. That halves the
+/// time of a sweep on flat fields in a virtual machine: see `journal/solvers-on-blocks.md`.
+const SHARING: Range<usize> = 128 << 10..HUGE_PAGE;
 /// The lines after which the sets of a second-level cache repeat.
 const SETS: usize = 1024;
 
@@ -26,7 +31,9 @@ pub fn footprint(lines: usize) -> usize {
 
 /// Lines that start out as zeros, and take no memory until they are written.
 pub struct Lines {
-    _map: MmapMut,
+    map: Arc<MmapMut>,
+    /// Its own bytes of that.
+    part: Range<usize>,
     pub first: *mut Line,
 }
 
@@ -37,11 +44,36 @@ unsafe impl Sync for Lines {}
 
 impl Lines {
     pub fn new(lines: usize, shift: usize) -> Self {
-        let mut map = MmapMut::map_anon(footprint(lines)).expect("the planned memory is there");
+        Self::together(lines, &[shift]).remove(0)
+    }
+
+    /// One for each shift, in a mapping that they share.
+    fn together(lines: usize, shifts: &[usize]) -> Vec<Self> {
+        let (each, all) = (footprint(lines), shifts.len() * footprint(lines));
+        // The system begins a mapping on a huge page if it ends on one.
+        let (length, advised) = match shifts {
+            [_] => (all, all),
+            _ => (all.next_multiple_of(HUGE_PAGE), all - all % HUGE_PAGE),
+        };
+        let mut map = MmapMut::map_anon(length).expect("the planned memory is there");
         // Small pages serve too, only more slowly.
-        _ = map.advise(Advice::HugePage);
-        let first = map.as_mut_ptr().cast::<Line>().wrapping_add(shift % most_shift(lines));
-        Self { _map: map, first }
+        _ = map.advise_range(Advice::HugePage, 0, advised);
+        let (start, map) = (map.as_mut_ptr(), Arc::new(map));
+        let one = |(at, shift): (usize, &usize)| {
+            let first = start.wrapping_add(at).cast::<Line>().wrapping_add(shift % most_shift(lines));
+            Self { map: map.clone(), part: at..at + each, first }
+        };
+        (0..).step_by(each).zip(shifts).map(one).collect()
+    }
+}
+
+impl Drop for Lines {
+    fn drop(&mut self) {
+        if Arc::strong_count(&self.map) > 1 {
+            let Range { start, end } = self.part;
+            // SAFETY: these whole pages are its own, and nothing reads them again.
+            _ = unsafe { self.map.unchecked_advise_range(UncheckedAdvice::DontNeed, start, end - start) };
+        }
     }
 }
 
@@ -104,9 +136,15 @@ impl Pool {
         let other = spare.front().filter(|(_, uses)| is_full || uses.end <= ended).map(|_| 0);
         let (lines, mut uses) =
             own.or(other).and_then(|at| spare.remove(at)).unwrap_or_else(|| {
-                stock.count += 1;
-                stock.bytes += footprint(length);
-                (Lines::new(length, stock.count * 397), Uses::default())
+                let (each, room) = (footprint(length), room_bytes.saturating_sub(stock.bytes));
+                let shares = SHARING.contains(&each) && room >= 8 * HUGE_PAGE;
+                let count = if shares { (2 * HUGE_PAGE).div_ceil(each) } else { 1 };
+                let shifts = Vec::from_iter((1..=count).map(|nth| (stock.count + nth) * 397));
+                (stock.count, stock.bytes) = (stock.count + count, stock.bytes + count * each);
+                let mut made = Lines::together(length, &shifts).into_iter().map(|it| (it, Uses::default()));
+                let first = made.next().expect("there is one");
+                made.for_each(|other| spare.push_front(other));
+                first
             });
         uses.is_early = chain == Some(Chain::Early);
         Buffer { lines: Some(lines), uses: uses.into(), length, pool: self.clone() }

@@ -65,8 +65,28 @@ struct Terms(ExactSum, Vec<f64>);
 impl Terms {
     #[inline]
     fn add(&mut self, terms: &[f64]) {
+        self.1.extend_from_slice(terms);
+        self.settle();
+    }
+
+    /// The `nth` of every so many runs of a length.
+    fn add_runs(&mut self, terms: &[f64], [nth, every]: [usize; 2], len: usize) {
+        fn copy<const LEN: usize>(terms: &[f64], [nth, every]: [usize; 2], to: &mut Vec<f64>) {
+            let runs = terms.as_chunks::<LEN>().0[nth..].iter().step_by(every);
+            runs.for_each(|run| to.extend_from_slice(run));
+        }
+        // A call to copy one vector takes far longer than its sum.
+        match len {
+            4 => copy::<4>(terms, [nth, every], &mut self.1),
+            GROUP => copy::<GROUP>(terms, [nth, every], &mut self.1),
+            _ => terms.chunks(len).skip(nth).step_by(every).for_each(|run| self.1.extend(run)),
+        }
+        self.settle();
+    }
+
+    #[inline]
+    fn settle(&mut self) {
         let Self(sum, waiting) = self;
-        waiting.extend_from_slice(terms);
         if waiting.len() >= TERMS {
             waiting.chunks_exact(TERMS).for_each(|terms| sum.add_slice(terms));
             waiting.drain(..waiting.len() - waiting.len() % TERMS);
@@ -120,11 +140,9 @@ impl Sink {
                     } else if let [sum] = &mut partial.sums[..] {
                         sum.add(groups.as_flattened());
                     } else {
-                        let runs = groups.as_flattened().chunks(run * vector.0);
-                        (0..*totals)
-                            .cycle()
-                            .zip(runs)
-                            .for_each(|(nth, it)| partial.sums[nth].add(it));
+                        for (nth, sum) in partial.sums.iter_mut().enumerate() {
+                            sum.add_runs(groups.as_flattened(), [nth, *totals], run * vector.0);
+                        }
                     }
                 }
             }

@@ -114,7 +114,7 @@ impl Prices {
             overlap: pipeline.reach.0[0].iter().sum::<i32>() as usize,
             row_waste: 2 + CALL_WORK * pipeline.calls.len() / pipeline.work().max(1),
             widest: fitting.max(tuning.least_groups),
-            work: pipeline.work(),
+            work: pipeline.work() + LINE_WORK as usize * pipeline.stored.len(),
         }
     }
 

@@ -19,6 +19,8 @@ const LEAST_PADDING_BYTES: usize = 256 << 10;
 const LEAST_OPERATIONS: f64 = 300.0;
 /// And those that pay for each layer that one thread copies out of the fields, while the rest wait.
 const OPERATIONS_A_COPY: f64 = 500.0;
+/// And those beside a solver, for each of its layers, that pay for its iterations being slower on blocks.
+const OPERATIONS_A_SOLVE: f64 = 4000.0;
 
 /// The first line at which a whole-grid program would be slower than its ranks' own.
 pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String> {
@@ -62,18 +64,25 @@ pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String
     ))
 }
 
-/// Laps, and a solver's waits, cost the same however small the grid is.
+/// Laps, and a solver's iterations, cost the same however little else there is.
 fn too_small(whole @ WholeGrid { frame, program, laps }: &WholeGrid) -> Option<String> {
     if whole.own().iter().zip(laps).any(|(own, lap)| own.len() < LEAST_PERIOD * lap) {
         return Some("plain ranks are quicker at so short a periodic axis".into());
     }
-    let mut solver = None;
+    let (tables, mut solver) = (&program.tables, None);
     program.main.visit(&mut |inst| {
         let is_solver = matches!(inst.op, Op::Custom { role: Role::Solver, .. });
-        solver = solver.or(is_solver.then_some(inst.site.line));
+        let layers = inst.outs.first().filter(|_| is_solver).and_then(|&x| tables[x].layers());
+        solver = solver.max(layers.map(|layers| (layers, inst.site.line)));
     });
-    let line = &program.tables.sites[solver.filter(|_| grid_cells(frame) < LEAST_CELLS)? as usize];
-    Some(format!("{line}: plain ranks are quicker at a solver on so small a grid"))
+    let (layers, line) = solver?;
+    let steps = program.main.insts.iter().filter(|inst| matches!(inst.op, Op::TimeLoop { .. }));
+    let work = steps.flat_map(|it| it.op.blocks()).flat_map(|body| &body.insts);
+    let work = work.filter(|inst| inst.op.is_pure()).map(|inst| operations(inst, tables));
+    let is_heavy = work.sum::<f64>() >= OPERATIONS_A_SOLVE * (layers * frame.cells()) as f64;
+    let line = &tables.sites[line as usize];
+    (!is_heavy || grid_cells(frame) < LEAST_CELLS)
+        .then(|| format!("{line}: plain ranks are quicker at a solver, with so little work beside it"))
 }
 
 /// The first time loop whose state would have more padding than cells.

@@ -20,7 +20,7 @@ fn channel(ranks: usize) -> Case {
             let at = |y, x| grid.at(padded, y, x);
             at(0, 1) + at(0, -1) + at(1, 0) + at(-1, 0)
         };
-        let end = time_loop(6, grid.read(&input("start")), |t, _| {
+        let end = time_loop(12, grid.read(&input("start")), |t, _| {
             let t = (0.3 * around(t) + wind - 0.01 * grid.sum_along(t, 1)).sin();
             let apply = |x| x - 0.02 * around(x);
             let level = ConjugateGradient::default().solve(comm, apply, t.sum_along(0));

@@ -61,6 +61,7 @@ impl Writer<'_> {
 
     pub fn called(&mut self, call: Call, out: Value) -> Built<(Held, Value)> {
         let ty = self.ty(out, Held::AsWritten);
+        let is_flat = self.ty(out, Held::Flat) == ty;
         Ok(match call {
             Call::Read { .. } | Call::Exchange(_) if self.layout(out).is_none() => {
                 return self.refuse("a field that is not the first grid's");
@@ -84,31 +85,43 @@ impl Writer<'_> {
                 (Held::Extreme(kind), self.get(tile, Held::Field)?)
             }
             Call::Extreme(..) => return self.refuse("the place of an extreme, or that of integers"),
-            Call::SumAlong(1, x) => {
-                let field = self.get(x, Held::Field)?;
-                let (cells, layers) = (self.zero_outside(Cells::Counted, field)?, ty.shape.len() - 1);
-                let rows = [&ty.shape[..layers], &self.framing.shape[..1]].concat();
-                let sums = self.emit(Op::Total, &[cells], &Type::new(DType::Float, &rows))?;
-                let offset = [vec![0; layers], vec![self.framing.corner[0] as isize]].concat();
-                (Held::AsWritten, self.b.window(sums, &offset, &ty.shape)?)
-            }
-            Call::SumAlong(_, x) => {
-                let field = self.get(x, Held::Field)?;
-                let cells = self.on_grid(field)?;
-                let mut order = Vec::from_iter(0..=ty.shape.len());
-                order[ty.shape.len() - 1..].rotate_left(1);
-                let runs = self.b.transpose(cells, &order)?;
-                (Held::AsWritten, self.emit(Op::Total, &[runs], &ty)?)
+            Call::SumAlong(axis, x) => (Held::AsWritten, self.sum_along(axis, x)?),
+            Call::LineSums(x) => {
+                let lines = self.forms.line_sums(x).expect("it has been found");
+                let mut sums = self.sum_along(lines.axis, lines.field)?;
+                for &(f, by) in lines.factors.iter().rev() {
+                    let by = self.get(by, Held::AsWritten)?;
+                    sums = self.b.binary(f, sums, by)?;
+                }
+                (if is_flat { Held::Flat } else { Held::AsWritten }, self.b.reshape(sums, &ty.shape)?)
             }
             Call::Collect(samples) => (Held::AsWritten, self.get(samples, Held::AsWritten)?),
             Call::Sum(x) => {
                 let totals = self.total(x, &ty.shape)?;
                 let is_float = ty.dtype == DType::Float;
                 let totals = if is_float { totals } else { self.b.cast(totals, ty.dtype)? };
-                let is_flat = self.ty(out, Held::Flat) == ty;
                 (if is_flat { Held::Flat } else { Held::AsWritten }, totals)
             }
         })
+    }
+
+    /// A field's exact sums along y or x, for all of the grid's other axis.
+    fn sum_along(&mut self, axis: usize, x: Value) -> Built<Value> {
+        let field = self.get(x, Held::Field)?;
+        let cells = self.zero_outside(Cells::Counted, field)?;
+        let shape = self.b.type_of(cells).shape.clone();
+        let layers = &shape[..shape.len() - 2];
+        let lines = |len: usize| Type::new(DType::Float, &[layers, &[len]].concat());
+        let wanted = lines(self.framing.grid.shape()[1 - axis]);
+        if axis == 1 {
+            let sums = self.emit(Op::Total, &[cells], &lines(self.framing.shape[0]))?;
+            let offset = [vec![0; layers.len()], vec![self.framing.corner[0] as isize]].concat();
+            return self.b.window(sums, &offset, &wanted.shape);
+        }
+        let (cells, mut order) = (self.on_grid(cells)?, Vec::from_iter(0..shape.len()));
+        order[layers.len()..].reverse();
+        let runs = self.b.transpose(cells, &order)?;
+        self.emit(Op::Total, &[runs], &wanted)
     }
 
     /// The row-major places of some cells. Those that are off the grid come to its margin.

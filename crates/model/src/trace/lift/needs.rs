@@ -1,6 +1,7 @@
 //! What one rank's results depend on, if each call of the library is taken as one operation.
 
 use crate::grid::Origin;
+use crate::trace::proof::{Forms, LineSums};
 use crate::trace::{How, Mark, Subject, Trace};
 use crate::{Input, Traced};
 use ebbtide_ir::*;
@@ -21,6 +22,8 @@ pub enum Call<'a> {
     Collect(Value),
     Sum(Value),
     SumAlong(usize, Value),
+    /// The same, as the model has written it. This is what it gives to the sum over ranks.
+    LineSums(Value),
     /// With no kind, the cell that has it.
     Extreme(Option<Reduction>, Value),
 }
@@ -29,10 +32,11 @@ pub struct Needs<'a> {
     calls: FxHashMap<Value, Call<'a>>,
     values: FxHashSet<Value>,
     main: &'a Block,
+    forms: &'a Forms<'a>,
 }
 
 impl<'a> Needs<'a> {
-    pub fn of(trace: &'a Trace) -> Self {
+    pub fn of(trace: &'a Trace, forms: &'a Forms<'a>) -> Self {
         let (main, recorder) = (&trace.program.ranks[0].main, &trace.recorders[0]);
         let (mut calls, mut summed) = (FxHashMap::default(), FxHashMap::default());
         calls.extend(recorder.origins.iter().map(|(&value, (_, origin))| match *origin {
@@ -57,13 +61,16 @@ impl<'a> Needs<'a> {
             Op::StartSum { keys: 0, .. } => _ = summed.insert(inst.outs[0], inst.args[0]),
             Op::FinishSum { .. } => {
                 if let Some(&x) = summed.get(&inst.args[0]) {
-                    calls.entry(inst.outs[0]).or_insert(Call::Sum(x));
+                    let is_each = forms.tables[x].elements() == forms.tables[inst.outs[0]].elements();
+                    let is_lines = is_each && forms.line_sums(x).is_some();
+                    let call = if is_lines { Call::LineSums(x) } else { Call::Sum(x) };
+                    calls.entry(inst.outs[0]).or_insert(call);
                 }
             }
             _ => {}
         });
         // A loop's state may be needed only by a later turn.
-        let (mut needs, mut before) = (Self { calls, values: FxHashSet::default(), main }, None);
+        let (mut needs, mut before) = (Self { calls, values: FxHashSet::default(), main, forms }, None);
         while before.replace(needs.values.len()) != Some(needs.values.len()) {
             needs.follow(main);
         }
@@ -118,6 +125,10 @@ impl<'a> Needs<'a> {
                     _,
                 ) => vec![x],
                 (Some(Call::Extreme(_, x) | Call::SumAlong(_, x)), _) => vec![x],
+                (Some(Call::LineSums(x)), _) => {
+                    let LineSums { field, factors, .. } = self.forms.line_sums(x).expect("it has been found");
+                    factors.into_iter().map(|(_, by)| by).chain([field]).collect()
+                }
                 (Some(Call::SampleAt(args)), _) => args.to_vec(),
                 (None, Op::When { then, otherwise }) => {
                     let [a, b] = [then, otherwise].map(|way| self.carried(inst, &way.results));

@@ -69,6 +69,10 @@ pub fn join(RankProgram { tables, main }: &mut RankProgram, framing: &Framing) {
     main.insts.insert(0, Inst { op, args: Vec::new(), outs: vec![is_own], site: Site::default() });
 }
 
+fn is_line(ty: &Type) -> bool {
+    !ty.is_field && matches!(*ty.shape, [.., rows, _] if rows > 1)
+}
+
 impl Seams<'_> {
     /// In an inner loop, the copies go with the sums, which every block must wait for anyway.
     fn block(&mut self, block: &mut Block, known: &mut Known, is_inner: bool) {
@@ -90,13 +94,14 @@ impl Seams<'_> {
             if is_inner && inst.op == Op::Total {
                 before_sum.extend(made.drain(..));
             }
+            let is_source = inst.op.is_pure() && !inst.args.iter().any(|&x| self.tables[x].is_field);
             insts.push(inst);
             let fields = outs.into_iter().zip(stale).filter(|&(x, _)| self.tables[x].is_field);
             for (out, stale) in Vec::from_iter(fields) {
                 known.stale.insert(out, stale);
                 made.push(out);
                 // Whatever it meets would be as stale, and may well have more layers.
-                if stale == self.whole_laps {
+                if is_source || stale == self.whole_laps {
                     self.refresh(&[out], known, site, &mut insts);
                 }
             }
@@ -137,6 +142,9 @@ impl Seams<'_> {
         match &mut inst.op {
             Op::Window { .. } => vec![self.shifted(inst, known)],
             Op::Spread { .. } => vec![self.whole_laps],
+            Op::Broadcast if is_line(&self.tables[inst.args[0]]) => {
+                vec![Stale([self.whole_laps.0[0], self.whole_laps.0[1], 0, 0])]
+            }
             Op::When { then, otherwise } => {
                 let [a, b] = [then, otherwise].map(|way| {
                     let known = &mut known.clone();

@@ -45,7 +45,8 @@ pub struct Writer<'a> {
 /// The error names the line that it cannot write.
 pub fn write(serial: &Trace, grid: &Grid) -> Result<WholeGrid, String> {
     let main = &serial.program.ranks[0].main;
-    let (forms, needs) = (&Forms::new(serial), &Needs::of(serial));
+    let forms = &Forms::new(serial);
+    let needs = &Needs::of(serial, forms);
     let framing = &Framing::new(grid);
     let (b, masks, values, written, framed) = Default::default();
     let mut writer = Writer {

@@ -119,6 +119,10 @@ impl<'a> Effects<'a> {
 
     /// For traces that [`of`](Self::of) accepts.
     pub(super) fn with_all_rules(job: &'a Trace, serial: &'a Trace) -> Self {
+        Self::with_cuts(job, serial, |cuts| Rules::All(cuts))
+    }
+
+    fn with_cuts(job: &'a Trace, serial: &'a Trace, with: for<'r> fn(&'r Cuts<'r>) -> Rules<'r>) -> Self {
         let wholes = Wholes::of(&serial.program.ranks[0]);
         let parts = shared_out(&job.program, grid_of(job, 0));
         let gauges = sampled_gauges(serial, 0);
@@ -127,14 +131,14 @@ impl<'a> Effects<'a> {
         let of_rank =
             |(rank, own)| Cuts::new(job, rank, grid_of(job, rank), own, &wholes, None, lacks);
         let cuts: Vec<_> = parts.into_par_iter().enumerate().map(of_rank).collect();
-        let rules = |rank: usize| Rules::All(&cuts[rank]);
+        let rules = |rank: usize| with(&cuts[rank]);
         // An array may look like a cut on one rank by chance, as if that has all the gauges.
         let made =
             |rank| Forms::of_rank(job, rank, grid_of(job, rank), rules(rank), None).cuts_made;
         let everywhere = (0..cuts.len()).into_par_iter().map(made).reduce_with(|a, b| &a & &b);
         let alone =
             Cuts::new(serial, 0, grid_of(serial, 0), all, &wholes, everywhere.as_ref(), lacks);
-        Self::guided(job, serial, Rules::All(&alone), rules)
+        Self::guided(job, serial, with(&alone), rules)
     }
 
     /// The first line that keeps any effect from being proved, and what the effect is.
@@ -158,7 +162,7 @@ impl<'a> Effects<'a> {
         let formless = lifted.effects.iter().find(|effect| effect.part.is_none());
         let formless = formless.map(|effect| (lifted.placed(effect).1, effect.kind.clone()));
         let (line, kind) = formless.or_else(|| {
-            let all = (job.recorders.len() > 1).then(|| Self::with_all_rules(job, serial))?;
+            let all = (job.recorders.len() > 1).then(|| Self::with_cuts(job, serial, |cuts| Rules::AllForBlocks(cuts)))?;
             (all.calls_agree().err().map(|line| (line, Kind::Call)))
                 .or_else(|| Some((all.adds_up().err()?, Kind::Term)))
                 .or_else(|| Some((all.checks_all().err()?, Kind::Check)))

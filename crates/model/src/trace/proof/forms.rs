@@ -85,6 +85,8 @@ pub(super) enum Rules<'a> {
     /// The same ones, for plain ranks.
     Few,
     All(&'a Cuts<'a>),
+    /// The same with exact totals.
+    AllForBlocks(&'a Cuts<'a>),
 }
 
 pub(in crate::trace) struct Forms<'a> {
@@ -93,6 +95,8 @@ pub(in crate::trace) struct Forms<'a> {
     pub(super) marks: &'a Marks,
     recorder: &'a Recorder,
     forms: Vec<Option<(u64, Placing)>>,
+    /// By value, unless it comes from a loop or a branch.
+    pub(super) makers: Vec<Option<&'a Inst>>,
     /// By value, the numbers of a constant.
     pub numbers: Vec<Option<&'a [f64]>>,
     /// By value, the line at which it, or what it is made from, was first left with no form.
@@ -101,7 +105,7 @@ pub(in crate::trace) struct Forms<'a> {
     /// With none, it keeps to what a block can run.
     pub(super) cuts: Option<&'a Cuts<'a>>,
     pub(super) cuts_made: FxHashSet<Cut>,
-    is_for_blocks: bool,
+    pub(super) is_for_blocks: bool,
     is_for_lift: bool,
     /// The subtotals whose rounding depends on the division.
     pub(super) rounded: FxHashSet<Value>,
@@ -151,12 +155,13 @@ impl<'a> Forms<'a> {
             marks,
             recorder,
             forms,
+            makers: vec![None; values],
             numbers,
             losses,
             effects,
-            cuts: if let Rules::All(cuts) = rules { Some(cuts) } else { None },
+            cuts: if let Rules::All(cuts) | Rules::AllForBlocks(cuts) = rules { Some(cuts) } else { None },
             cuts_made,
-            is_for_blocks: matches!(rules, Rules::ForBlocks | Rules::ForLift),
+            is_for_blocks: !matches!(rules, Rules::Few | Rules::All(_)),
  is_for_lift: matches!(rules, Rules::ForLift),
             rounded,
             candidates,
@@ -203,6 +208,7 @@ impl<'a> Forms<'a> {
 
     /// An instruction with one output and no blocks.
     fn make(&mut self, inst: &'a Inst, out: Value) {
+        self.makers[out.0 as usize] = Some(inst);
         if self.missed.contains(&out) {
             return self.set(out, self.like_field(inst.args[0]));
         }
@@ -348,8 +354,9 @@ impl<'a> Forms<'a> {
         }
         match self.marks.get(&value) {
             Some(&Mark::Gives { call, given, .. }) => {
-                let part = self.divided_form(given);
-                self.call(part.map(|(formula, _)| hash((call, formula))), given, site);
+                let lines = self.line_sums(given).map(|lines| lines.formula);
+                let part = lines.or(self.divided_form(given).map(|(formula, _)| formula));
+                self.call(part.map(|formula| hash((call, formula))), given, site);
             }
             // Blocks make the same noise as one rank.
             Some(Mark::Claims(claim)) if self.is_for_lift && matches!(claim.subject, Subject::Found) => {}

@@ -14,6 +14,7 @@ mod cuts;
 mod effects;
 mod extremes;
 mod forms;
+mod lines;
 mod meshes;
 mod pieces;
 mod rules;
@@ -28,6 +29,7 @@ use ebbtide_ir::{DType, Reduction, Value};
 pub use effects::Digest;
 pub(super) use effects::{Effects, Wanted};
 pub(super) use forms::{Forms, Layout};
+pub(super) use lines::LineSums;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

@@ -228,6 +228,12 @@ impl Forms<'_> {
                     None => whole(bits().fold(0, |sum, x| hash((sum, x)))),
                 }
             }
+            &Op::StartSum { group: Group::All, totals, keys: 0, .. }
+                if totals == self.tables[inst.args[0]].elements()
+                    && let Some(lines) = self.line_sums(inst.args[0]) =>
+            {
+                whole(self.numbered(lines.formula))
+            }
             &Op::StartSum { group: Group::All, totals, keys: 0, .. } => {
                 let (given, Placing { layout, after }) =
                     (inst.args[0], self.divided_form(inst.args[0])?.1);

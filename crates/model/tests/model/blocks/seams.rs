@@ -14,7 +14,7 @@ fn change(grid: &Grid, rng: &mut fastrand::Rng, [u, other]: [Traced; 2], n: Trac
     let (k, far) = (grid.read_padded(&input("k"), 0.5), grid.halo() as isize);
     let [by_y, by_x] = [(); 2].map(|()| rng.isize(-far..=far));
     let onward = |u: Traced| grid.at(grid.exchange(&[u])[0] * k, by_y, by_x) + 0.3 * u;
-    match dbg!(rng.usize(..12)) {
+    match rng.usize(..12) {
         0 => (0..rng.usize(5..11)).fold(u, |u, _| onward(u).sin()),
         1 => for_loop(rng.u64(..12), u, |u, _| (onward(u) + 0.1 * other).tanh()),
         2 => for_loop(2, u, |u, _| {
@@ -93,6 +93,56 @@ fn a_padded_field_must_repeat_along_a_periodic_axis() {
     blocks(|x| x.set(index![.., 0, 1..], x.get(index![.., 1, ..SHAPE[1] + 1])));
     blocks(|x| x + x.get(index![.., 1..2]));
     blocks(|x| x + x.get(index![.., .., 0..1]));
+}
+
+const LINE_MISTAKES: usize = 8;
+
+/// A sum along an axis as it is written with MPI, which goes wrong on several ranks if there is a `mistake`.
+fn own_line_sums(comm: &Comm, seed: u64, mistake: Option<usize>) {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let grid = &any_grid(comm, &mut rng, &[None, Some("shore")]);
+    let (Tile { y, x }, axis) = (grid.tile(), rng.usize(..2));
+    let (own, all) = ([x, y][axis].clone(), SHAPE[1 - axis]);
+    let errs = |nth: usize| mistake == Some(nth) && comm.size() > 1;
+    let u = time_loop(2, grid.read(&input("x")), |u, _| {
+        let (mut rng, u) = (rng.clone(), diffuse(grid, u, grid.read(&input("k"))));
+        let cells = if errs(0) && comm.rank() == 1 { 2.0 * u } else { u };
+        let cells = if errs(1) { cells.flip(2 - axis as isize) } else { cells };
+        let sums = cells.sum_along(1 + axis as isize);
+        let sums = if errs(2) { sums / grid.tile_shape()[axis] } else { sums / SHAPE[axis] };
+        let sums = [sums, input("rate").read() * sums][rng.usize(..2)];
+        let sums = if errs(3) { sums.flip(0) } else { sums };
+        let start = if errs(4) { all - own.end } else { own.start };
+        let line = match rng.usize(..3) {
+            _ if errs(5) => full(&[2, all], 0.5).set(index![.., own.clone()], sums),
+            0 => sums.pad(&[(start, all - start - own.len())], 0.0),
+            1 => zeros(&[2, all]).set(index![.., start..start + own.len()], sums),
+            _ => zeros(&[2, all]).add_at(index![.., start..start + own.len()], sums),
+        };
+        let line = if errs(6) && comm.rank() == 2 { 0.0 * line } else { line };
+        let line = if errs(7) { line + 0.1 } else { line };
+        let means = comm.allreduce(line, Reduction::Sum);
+        u - 0.3 * means.narrow(1, own.clone()).expand_dims(1 + axis as isize)
+    });
+    add_misfit(grid.sum(u * u));
+}
+
+#[test]
+fn a_models_own_sums_along_an_axis_are_lifted_unless_they_are_wrong() {
+    for seed in 0..12 {
+        println!("seed {seed}");
+        assert_lifts(&|comm| own_line_sums(comm, seed, None));
+        let expected = outcome(traced(1, &|comm| own_line_sums(comm, seed, None))).unwrap();
+        for mistake in 0..LINE_MISTAKES {
+            let model: Model = &|comm| own_line_sums(comm, seed, Some(mistake));
+            let program = trace_for_blocks([4, 12][seed as usize % 2], Arc::new(data()), model);
+            // On some tiles a mistake does no harm.
+            if let Ok(program @ Program { blocks: Blocks::Whole(_), .. }) = program {
+                assert!([2, 4].contains(&mistake), "{mistake}");
+                assert_alike(&outcome(program).unwrap(), &expected, 1e-12);
+            }
+        }
+    }
 }
 
 const SOLVER_MISTAKES: usize = 7;
