@@ -42,9 +42,7 @@ def jet(comm, inputs):
         return diagonal * level - around
 
     def outflow(flux_x, flux_y):
-        return (
-            grid.interior(flux_x + flux_y) - at(flux_x, x=-1) - at(flux_y, y=-1)
-        ) / DX
+        return (grid.interior(flux_x + flux_y) - at(flux_x, x=-1) - at(flux_y, y=-1)) / DX
 
     def mix(q, rate):
         """Implicit mixing between the layers."""
@@ -112,11 +110,11 @@ def jet(comm, inputs):
     heat = grid.read(inputs["heat"])
     rest = np.zeros_like(heat)
     start = rest[0], grid.read(inputs["u"]), rest, heat, (rest, rest)
-    level, u, _, heat, _ = eb.time_loop(step, start, steps=int(inputs["steps"]))
+    _, _, _, heat, _ = eb.time_loop(step, start, steps=int(inputs["steps"]))
     grid.record("surface", heat[0])
 
 
-def make_inputs(size=48, layers=12, steps=120, length=2):
+def make_inputs(size=48, layers=20, steps=60, length=2):
     """A front that meanders over a ridge."""
     rng = np.random.default_rng(0)
     x = np.linspace(0, 2 * np.pi, length * size, endpoint=False)

@@ -84,6 +84,34 @@ def test_the_shelf_runs_on_blocks_with_one_checksum(gradient):
     assert len({gradient(example.shelf, inputs, fresh=True, **way).checksum for way in ways}) == 1
 
 
+def test_the_jet_runs_on_blocks_with_one_checksum_and_its_serial_gradient(gradient):
+    example, serial = (importlib.import_module(module) for module in ("jet", "serial.jet"))
+    inputs = example.make_inputs(size=32, steps=6)
+    assert eb.trace(example.jet, inputs, ranks=7).blocks == "yes"
+    ways = [{"ranks": 1, "interpret": True}, {"ranks": 6, "ranks_per_process": 3}]
+    result, other = (gradient(example.jet, inputs, fresh=True, **way) for way in ways)
+    assert result.checksum == other.checksum
+    example.draw(Figure(), inputs, result)
+    for key, expected in jitted(serial.misfit, inputs, list(result.gradient))[1]()[1].items():
+        error = np.linalg.norm(result.gradient[key].values - expected)
+        assert error < 1e-8 * np.linalg.norm(expected), key
+
+
+def test_the_jet_has_the_same_products_on_blocks_as_on_plain_ranks(cluster):
+    example, rng = importlib.import_module("jet"), np.random.default_rng(0)
+    inputs, found = example.make_inputs(size=32, steps=6), []
+    v = {key: rng.normal(size=inputs[key].shape) for key in ("heat", "ridge")}
+    for plain_ranks in (False, True):
+        model = eb.trace(example.jet, inputs, ranks=1, plain_ranks=plain_ranks)
+        lin = eb.linearize(
+            model, inputs, wrt=list(v), cluster=cluster, progress=False, interpret=True
+        )
+        found.append([*lin.jvp(v, outputs=["misfit", "top_speed"]).values(), *lin.hvp(v).values()])
+    for on_blocks, plain in zip(*found):
+        error = np.linalg.norm(np.asarray(on_blocks) - np.asarray(plain))
+        assert error < 1e-8 * np.linalg.norm(np.asarray(plain))
+
+
 def test_all_of_the_channel_but_its_halos_is_fused():
     example, inputs, *_ = serial_answer("channel")
     shown = eb.inspect(example.channel, inputs | {"steps": 2}, ranks=2)

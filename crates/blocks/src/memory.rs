@@ -60,7 +60,8 @@ impl Lines {
         _ = map.advise_range(Advice::HugePage, 0, advised);
         let (start, map) = (map.as_mut_ptr(), Arc::new(map));
         let one = |(at, shift): (usize, &usize)| {
-            let first = start.wrapping_add(at).cast::<Line>().wrapping_add(shift % most_shift(lines));
+            let first =
+                start.wrapping_add(at).cast::<Line>().wrapping_add(shift % most_shift(lines));
             Self { map: map.clone(), part: at..at + each, first }
         };
         (0..).step_by(each).zip(shifts).map(one).collect()
@@ -72,7 +73,9 @@ impl Drop for Lines {
         if Arc::strong_count(&self.map) > 1 {
             let Range { start, end } = self.part;
             // SAFETY: these whole pages are its own, and nothing reads them again.
-            _ = unsafe { self.map.unchecked_advise_range(UncheckedAdvice::DontNeed, start, end - start) };
+            _ = unsafe {
+                self.map.unchecked_advise_range(UncheckedAdvice::DontNeed, start, end - start)
+            };
         }
     }
 }
@@ -141,7 +144,8 @@ impl Pool {
                 let count = if shares { (2 * HUGE_PAGE).div_ceil(each) } else { 1 };
                 let shifts = Vec::from_iter((1..=count).map(|nth| (stock.count + nth) * 397));
                 (stock.count, stock.bytes) = (stock.count + count, stock.bytes + count * each);
-                let mut made = Lines::together(length, &shifts).into_iter().map(|it| (it, Uses::default()));
+                let mut made =
+                    Lines::together(length, &shifts).into_iter().map(|it| (it, Uses::default()));
                 let first = made.next().expect("there is one");
                 made.for_each(|other| spare.push_front(other));
                 first

@@ -128,9 +128,12 @@ impl Work {
     pub fn arrays(&self) -> impl Iterator<Item = &Array> {
         let (wholes, other) = match self {
             Self::Kernel(_, wholes) => (&wholes[..], None),
-            Self::Source(Source::Dense(it, _) | Source::Profile(it) | Source::Lines(it) | Source::Spread(_, it)) => {
-                (&[][..], Some(it))
-            }
+            Self::Source(
+                Source::Dense(it, _)
+                | Source::Profile(it)
+                | Source::Lines(it)
+                | Source::Spread(_, it),
+            ) => (&[][..], Some(it)),
             Self::Sink(sink) => (&[][..], sink.array()),
         };
         wholes.iter().flatten().chain(other)

@@ -1,7 +1,9 @@
 //! Makes what the adjoint adds up over a field's cells the same however a block divides them.
 
 use crate::writer::Writer;
-use ebbtide_ir::{Binary, Block, DType, Op, Reduction, Sweeps, Tables, Type, Unary, Value, WholeGrid};
+use ebbtide_ir::{
+    Binary, Block, DType, Op, Reduction, Sweeps, Tables, Type, Unary, Value, WholeGrid,
+};
 use rustc_hash::FxHashMap;
 
 pub fn totals(Sweeps { tables, phases }: &mut Sweeps, whole: &WholeGrid) {

@@ -38,7 +38,11 @@ impl Emitter {
         layered.dedup();
         let is_light = match op {
             // A block would have to spread a line along its rows in each turn.
-            Op::Broadcast => !ty.is_field || self.tables[args[0]].is_field || !varies_by_row(&self.tables[args[0]]),
+            Op::Broadcast => {
+                !ty.is_field
+                    || self.tables[args[0]].is_field
+                    || !varies_by_row(&self.tables[args[0]])
+            }
             // No kernel can add the margin of a block's frame for nothing.
             Op::Window { .. } => self.tables[args[0]].is_field || !ty.is_field,
             Op::Reshape => significant(&self.tables[args[0]]) == significant(ty),

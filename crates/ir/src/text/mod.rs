@@ -150,7 +150,8 @@ impl std::str::FromStr for Program {
                     };
                     let main = Block::parse(from)?;
                     let whole = RankProgram { main, tables: from.take_tables() };
-                    program.blocks = Blocks::Whole(WholeGrid { frame, program: whole, laps }.into());
+                    program.blocks =
+                        Blocks::Whole(WholeGrid { frame, program: whole, laps }.into());
                 }
                 "reference" if program.reference.is_none() => {
                     let advice = Syntax::parse(from)?;

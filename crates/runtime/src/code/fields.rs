@@ -4,7 +4,8 @@ use super::columns::Columns;
 use super::{Kind, Sizes};
 use ebbtide_blocks::Cells;
 use ebbtide_ir::{
-    Array, Block, Fused, Inst, Op, PreparedBlock, Reduction, Selection, Sweeps, Tables, Threshold, Unary,
+    Array, Block, Fused, Inst, Op, PreparedBlock, Reduction, Selection, Sweeps, Tables, Threshold,
+    Unary,
 };
 use std::sync::Arc;
 
@@ -141,7 +142,8 @@ pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Ki
             FieldWork::Fold(Reduction::Sum)
         }
         (&Op::Reduce { kind: kind @ (Reduction::Min | Reduction::Max), axis }, None)
-            if axis + 1 == tables[inst.args[0]].shape.len() && tables[inst.outs[0]].dtype == ebbtide_ir::DType::Float =>
+            if axis + 1 == tables[inst.args[0]].shape.len()
+                && tables[inst.outs[0]].dtype == ebbtide_ir::DType::Float =>
         {
             FieldWork::Fold(kind)
         }

@@ -81,8 +81,9 @@ fn too_small(whole @ WholeGrid { frame, program, laps }: &WholeGrid) -> Option<S
     let work = work.filter(|inst| inst.op.is_pure()).map(|inst| operations(inst, tables));
     let is_heavy = work.sum::<f64>() >= OPERATIONS_A_SOLVE * (layers * frame.cells()) as f64;
     let line = &tables.sites[line as usize];
-    (!is_heavy || grid_cells(frame) < LEAST_CELLS)
-        .then(|| format!("{line}: plain ranks are quicker at a solver, with so little work beside it"))
+    (!is_heavy || grid_cells(frame) < LEAST_CELLS).then(|| {
+        format!("{line}: plain ranks are quicker at a solver, with so little work beside it")
+    })
 }
 
 /// The first time loop whose state would have more padding than cells.

@@ -9,10 +9,11 @@ use ebbtide_ir::*;
 impl Writer<'_> {
     /// `None` unless it compares or scales an extreme, which can be done cell by cell.
     pub fn on_extreme(&mut self, inst: &Inst) -> Built<Option<(Held, Value)>> {
-        let mut extremes = inst.args.iter().enumerate().filter_map(|(side, &x)| match self.held(x) {
-            (Held::Extreme(kind), field) => Some((side, kind, field)),
-            _ => None,
-        });
+        let mut extremes =
+            inst.args.iter().enumerate().filter_map(|(side, &x)| match self.held(x) {
+                (Held::Extreme(kind), field) => Some((side, kind, field)),
+                _ => None,
+            });
         let (Some((side, kind, field)), None, &Op::Binary(f), []) =
             (extremes.next(), extremes.next(), &inst.op, &*self.forms.tables[inst.outs[0]].shape)
         else {
@@ -24,7 +25,9 @@ impl Writer<'_> {
         // make a tie, though, which would move a derivative.
         let keeps_order = self.b.known_number(other).is_some_and(|x| x.is_finite() && x > 0.0);
         Ok(Some(match (f, side) {
-            (Binary::Mul, _) | (Binary::Div, 0) if keeps_order && self.needs.only_compares(inst) => {
+            (Binary::Mul, _) | (Binary::Div, 0)
+                if keeps_order && self.needs.only_compares(inst) =>
+            {
                 (Held::Extreme(kind), self.b.binary(f, a, b)?)
             }
             (Binary::Less | Binary::LessEqual, _) if (side == 0) == (kind == Reduction::Max) => {
@@ -54,7 +57,8 @@ impl Writer<'_> {
         let cells = Vec::from_iter((0..plane).map(|cell| cell as f64));
         let cells = self.b.constant(&Type::field(DType::Float, &frame), &cells)?;
         let starts = Vec::from_iter((0..ty.elements()).step_by(plane).map(|start| start as f64));
-        let starts = self.b.constant(&Type::new(DType::Float, &[layers, &[1, 1]].concat()), &starts)?;
+        let starts =
+            self.b.constant(&Type::new(DType::Float, &[layers, &[1, 1]].concat()), &starts)?;
         let places = self.b.binary(Binary::Add, starts, cells)?;
         let ties = self.b.binary(Binary::Equal, fixed, value)?;
         let ties = self.b.binary(Binary::And, self.mask(Cells::Counted), ties)?;
@@ -73,7 +77,8 @@ impl Writer<'_> {
 
     /// Of the marked cells. A zero is positive, since its sign would depend on their order.
     fn over_cells(&mut self, kind: Reduction, marks: Value, field: Value) -> Built<Value> {
-        let rest = self.b.float(if kind == Reduction::Max { f64::NEG_INFINITY } else { f64::INFINITY });
+        let rest =
+            self.b.float(if kind == Reduction::Max { f64::NEG_INFINITY } else { f64::INFINITY });
         let cells = self.b.select(marks, field, rest)?;
         let rows = self.b.reduce(kind, cells, self.b.type_of(cells).shape.len() - 1)?;
         let rows = self.b.reshape(rows, &[self.b.type_of(rows).elements()])?;

@@ -275,7 +275,9 @@ impl<'a> Writer<'a> {
         }
         // Rows that are shifted across a seam would leave the cells that `wanted` can mark.
         let is_across = |axis: usize| self.framing.laps[axis] > 0 && by[axis] != 0;
-        if (0..2).any(|axis| is_across(axis) && (reach > self.framing.grid.halo() || to.fresh[axis] != [0; 2])) {
+        if (0..2).any(|axis| {
+            is_across(axis) && (reach > self.framing.grid.halo() || to.fresh[axis] != [0; 2])
+        }) {
             return Ok(None);
         }
         let mut x = self.get(field, Held::Field)?;
@@ -308,7 +310,11 @@ impl<'a> Writer<'a> {
             let [rows, _] = self.framing.shape;
             let by = [&vec![0; layers.len()][..], &[-self.in_frame(place.corner)[0], 0]].concat();
             let line = self.b.window(x, &by, &with(&[rows, 1]))?;
-            return self.emit(Op::Broadcast, &[line], &Type::field(dtype, &with(&self.framing.shape)));
+            return self.emit(
+                Op::Broadcast,
+                &[line],
+                &Type::field(dtype, &with(&self.framing.shape)),
+            );
         }
         let (mut corner, mut plane) = (place.corner, own);
         for axis in (0..2).filter(|&axis| own[axis] == 1) {

@@ -84,7 +84,9 @@ impl Writer<'_> {
             Call::Extreme(Some(kind), tile) if ty.dtype == DType::Float => {
                 (Held::Extreme(kind), self.get(tile, Held::Field)?)
             }
-            Call::Extreme(..) => return self.refuse("the place of an extreme, or that of integers"),
+            Call::Extreme(..) => {
+                return self.refuse("the place of an extreme, or that of integers");
+            }
             Call::SumAlong(axis, x) => (Held::AsWritten, self.sum_along(axis, x)?),
             Call::LineSums(x) => {
                 let lines = self.forms.line_sums(x).expect("it has been found");
@@ -93,7 +95,10 @@ impl Writer<'_> {
                     let by = self.get(by, Held::AsWritten)?;
                     sums = self.b.binary(f, sums, by)?;
                 }
-                (if is_flat { Held::Flat } else { Held::AsWritten }, self.b.reshape(sums, &ty.shape)?)
+                (
+                    if is_flat { Held::Flat } else { Held::AsWritten },
+                    self.b.reshape(sums, &ty.shape)?,
+                )
             }
             Call::Collect(samples) => (Held::AsWritten, self.get(samples, Held::AsWritten)?),
             Call::Sum(x) => {
@@ -128,7 +133,8 @@ impl Writer<'_> {
     fn places(&mut self, cells: [Value; 2]) -> Built<Value> {
         let mut place = self.b.zeros(&Type::scalar(DType::Int))?;
         for ((list, extent), corner) in
- cells.into_iter().zip(self.framing.shape).zip(self.framing.corner) {
+            cells.into_iter().zip(self.framing.shape).zip(self.framing.corner)
+        {
             let list = self.get(list, Held::AsWritten)?;
             let mut with = |f, x, number: usize| {
                 let number = self.b.constant(&Type::scalar(DType::Int), &[number as f64])?;
@@ -158,7 +164,8 @@ impl Writer<'_> {
         let picks = whole(&input.shape()[usize::from(record.is_some())..]);
         let cells =
             self.b.read(input.name(), &Type::new(input.dtype(), input.shape()), &picks, record)?;
-        let field = self.moved(cells, self.framing.corner.map(|at| -(at as isize)), self.framing.shape)?;
+        let field =
+            self.moved(cells, self.framing.corner.map(|at| -(at as isize)), self.framing.shape)?;
         let Some(fill) = fill else { return Ok(field) };
         let plane = *input.shape().last_chunk::<2>().expect("it is a map");
         let is_staggered = plane != self.framing.grid.shape();

@@ -55,7 +55,8 @@ impl<'a> Framing<'a> {
     /// The place of each cell of the grid and its laps, with the grid's cell that it stands for.
     fn cells(&self) -> impl Iterator<Item = (usize, [usize; 2])> {
         let along = |axis: usize| {
-            let (extent, corner, lap) = (self.grid.shape()[axis], self.corner[axis], self.laps[axis]);
+            let (extent, corner, lap) =
+                (self.grid.shape()[axis], self.corner[axis], self.laps[axis]);
             let own = move |at: usize| (at + corner * extent - corner) % extent;
             Vec::from_iter((corner - lap..corner + extent + lap).map(|at| (at, own(at))))
         };

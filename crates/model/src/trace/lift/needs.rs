@@ -61,7 +61,8 @@ impl<'a> Needs<'a> {
             Op::StartSum { keys: 0, .. } => _ = summed.insert(inst.outs[0], inst.args[0]),
             Op::FinishSum { .. } => {
                 if let Some(&x) = summed.get(&inst.args[0]) {
-                    let is_each = forms.tables[x].elements() == forms.tables[inst.outs[0]].elements();
+                    let is_each =
+                        forms.tables[x].elements() == forms.tables[inst.outs[0]].elements();
                     let is_lines = is_each && forms.line_sums(x).is_some();
                     let call = if is_lines { Call::LineSums(x) } else { Call::Sum(x) };
                     calls.entry(inst.outs[0]).or_insert(call);
@@ -70,7 +71,8 @@ impl<'a> Needs<'a> {
             _ => {}
         });
         // A loop's state may be needed only by a later turn.
-        let (mut needs, mut before) = (Self { calls, values: FxHashSet::default(), main, forms }, None);
+        let (mut needs, mut before) =
+            (Self { calls, values: FxHashSet::default(), main, forms }, None);
         while before.replace(needs.values.len()) != Some(needs.values.len()) {
             needs.follow(main);
         }
@@ -126,7 +128,8 @@ impl<'a> Needs<'a> {
                 ) => vec![x],
                 (Some(Call::Extreme(_, x) | Call::SumAlong(_, x)), _) => vec![x],
                 (Some(Call::LineSums(x)), _) => {
-                    let LineSums { field, factors, .. } = self.forms.line_sums(x).expect("it has been found");
+                    let LineSums { field, factors, .. } =
+                        self.forms.line_sums(x).expect("it has been found");
                     factors.into_iter().map(|(_, by)| by).chain([field]).collect()
                 }
                 (Some(Call::SampleAt(args)), _) => args.to_vec(),

@@ -8,6 +8,7 @@
 use super::frame::{Cells, Framing};
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::iter::repeat;
 use std::mem::take;
 use std::sync::Arc;
 
@@ -94,7 +95,8 @@ impl Seams<'_> {
             if is_inner && inst.op == Op::Total {
                 before_sum.extend(made.drain(..));
             }
-            let is_source = inst.op.is_pure() && !inst.args.iter().any(|&x| self.tables[x].is_field);
+            let is_source =
+                inst.op.is_pure() && !inst.args.iter().any(|&x| self.tables[x].is_field);
             insts.push(inst);
             let fields = outs.into_iter().zip(stale).filter(|&(x, _)| self.tables[x].is_field);
             for (out, stale) in Vec::from_iter(fields) {
@@ -115,7 +117,8 @@ impl Seams<'_> {
 
     /// What a window makes stale. It goes beyond the laps if it takes a wrong cell for a right one.
     fn shifted(&self, Inst { op, args, outs, .. }: &Inst, known: &Known) -> Stale {
-        let (from, to, Stale(had)) = (&self.tables[args[0]], &self.tables[outs[0]], known.of(args[0]));
+        let (from, to, Stale(had)) =
+            (&self.tables[args[0]], &self.tables[outs[0]], known.of(args[0]));
         let (Op::Window { offset }, true) = (op, from.is_field) else { return self.whole_laps };
         Stale(std::array::from_fn(|side| {
             let (axis, lap) = (side / 2, self.whole_laps.0[side]);
@@ -137,7 +140,8 @@ impl Seams<'_> {
 
     /// Rewrites an instruction's blocks, and gives how stale each of its outputs is.
     fn follow(&mut self, inst: &mut Inst, known: &Known, is_inner: bool) -> Vec<Stale> {
-        let of = |values: &[Value], known: &Known| Vec::from_iter(values.iter().map(|&x| known.of(x)));
+        let of =
+            |values: &[Value], known: &Known| Vec::from_iter(values.iter().map(|&x| known.of(x)));
         let given = of(&inst.args, known);
         match &mut inst.op {
             Op::Window { .. } => vec![self.shifted(inst, known)],
@@ -165,16 +169,15 @@ impl Seams<'_> {
                     Role::Solver => self.solver(forward, known, inst.site),
                     _ => self.block(forward, &mut known.clone(), is_inner),
                 }
-                let stale = forward.results.iter().map(|&x| known.of(x));
-                // The copy's transpose gathers the cotangent that the rule solves for.
-                let stale = stale.map(|it| if *role == Role::Solution { self.whole_laps } else { it });
-                let stale = Vec::from_iter(stale);
-                let cotangents = reverse.params[given.len() + stale.len()..].to_vec();
-                let each = given.into_iter().chain(std::iter::repeat(self.whole_laps));
+                let stale = of(&forward.results, known);
+                let each = given.into_iter().chain(stale.clone()).chain(repeat(self.whole_laps));
                 known.stale.extend(reverse.params.iter().copied().zip(each));
                 let mut copies = Vec::new();
-                if *role == Role::Solution {
-                    self.refresh(&cotangents, known, inst.site, &mut copies);
+                if let (Role::Solution, Some(&cotangent)) = (role, reverse.params.last()) {
+                    let whole = self.gathered(cotangent, inst.site, &mut copies);
+                    known.copies.insert(cotangent, whole);
+                    known.stale.insert(whole, self.whole_laps);
+                    self.refresh(&[cotangent], known, inst.site, &mut copies);
                 }
                 self.block(reverse, known, false);
                 reverse.insts.splice(..0, copies);
@@ -203,7 +206,13 @@ impl Seams<'_> {
 
     /// Each turn begins by copying the laps of its state, all in one wait. That is left out for any
     /// field that can stay as stale as the last turn made it, at no cost.
-    fn looped(&mut self, body: &mut Block, known: &Known, is_inner: bool, site: Site) -> Vec<Stale> {
+    fn looped(
+        &mut self,
+        body: &mut Block,
+        known: &Known,
+        is_inner: bool,
+        site: Site,
+    ) -> Vec<Stale> {
         let state = body.params[body.params.len() + 1 - body.results.len()..].to_vec();
         let trial = |this: &mut Self, first: &[Stale]| {
             let (mut body, known) = (body.clone(), &mut known.clone());
@@ -222,8 +231,10 @@ impl Seams<'_> {
         for nth in (0..state.len()).filter(|&nth| last[nth] != Stale::NONE) {
             first[nth] = last[nth];
             let (now, copies) = trial(self, &first);
-            let stays = |(&now, &first): (&Stale, &Stale)| first == Stale::NONE || now.is_within(first);
-            let spoils = now.iter().zip(&last).any(|(&now, &last)| now != last && last == Stale::NONE);
+            let stays =
+                |(&now, &first): (&Stale, &Stale)| first == Stale::NONE || now.is_within(first);
+            let spoils =
+                now.iter().zip(&last).any(|(&now, &last)| now != last && last == Stale::NONE);
             if copies > count || spoils || !now.iter().zip(&first).all(stays) {
                 first[nth] = Stale::NONE;
                 copied.push(state[nth]);
@@ -254,12 +265,8 @@ impl Seams<'_> {
         let due = Vec::from_iter(values.iter().filter(is_due).copied());
         let ([laps, own], is_own) = (self.cells.clone(), self.is_own);
         let fields = Vec::from_iter(due.iter().map(|&x| (known.name(x), self.tables[x].clone())));
-        let mut push = |op: Op, args: &[Value], stated: Option<Type>| {
-            let types = output_types(&op, args, stated.as_ref(), self.tables);
-            let out = self.tables.new_value(types.expect("copies keep types").remove(0));
-            insts.push(Inst { op, args: args.to_vec(), outs: vec![out], site });
-            out
-        };
+        self.count += due.len();
+        let mut push = self.writer(site, insts);
         let floats = Vec::from_iter(fields.iter().map(|(x, ty)| match ty.dtype {
             DType::Float => *x,
             _ => push(Op::Unary(Unary::Cast), &[*x], Some(ty.with_dtype(DType::Float))),
@@ -279,6 +286,27 @@ impl Seams<'_> {
             }
             known.copies.insert(name, push(Op::Select, &[is_own, *x, images], None));
         }
-        self.count += due.len();
+    }
+
+    /// A cotangent lies partly in the laps, and a rule needs all of it in the grid's own cells.
+    fn gathered(&mut self, cotangent: Value, site: Site, insts: &mut Vec<Inst>) -> Value {
+        let ([laps, own], ty) = (self.cells.clone(), self.tables[cotangent].clone());
+        let mut push = self.writer(site, insts);
+        let parts = push(Op::Sample { cells: laps }, &[cotangent], None);
+        let parts = push(Op::Spread { cells: own }, &[parts], Some(ty));
+        push(Op::Binary(Binary::Add), &[cotangent, parts], None)
+    }
+
+    fn writer(
+        &mut self,
+        site: Site,
+        insts: &mut Vec<Inst>,
+    ) -> impl FnMut(Op, &[Value], Option<Type>) -> Value {
+        move |op, args, stated| {
+            let types = output_types(&op, args, stated.as_ref(), self.tables);
+            let out = self.tables.new_value(types.expect("copies keep types").remove(0));
+            insts.push(Inst { op, args: args.to_vec(), outs: vec![out], site });
+            out
+        }
     }
 }

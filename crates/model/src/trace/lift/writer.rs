@@ -199,7 +199,9 @@ impl Writer<'_> {
             match &inst.op {
                 Op::When { then, otherwise } => self.when(inst, [then, otherwise]),
                 Op::TimeLoop { body, .. } | Op::Repeat { body, .. } => self.looped(inst, body),
-                Op::Custom { forward, reverse, role } => self.solver(inst, [forward, reverse], *role),
+                Op::Custom { forward, reverse, role } => {
+                    self.solver(inst, [forward, reverse], *role)
+                }
                 result_ops!() => self.effect(inst),
                 _ if self.is_for_later(inst) => {
                     self.values.insert(inst.outs[0], (Held::Later, inst.outs[0]));

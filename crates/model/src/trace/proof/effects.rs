@@ -122,7 +122,11 @@ impl<'a> Effects<'a> {
         Self::with_cuts(job, serial, |cuts| Rules::All(cuts))
     }
 
-    fn with_cuts(job: &'a Trace, serial: &'a Trace, with: for<'r> fn(&'r Cuts<'r>) -> Rules<'r>) -> Self {
+    fn with_cuts(
+        job: &'a Trace,
+        serial: &'a Trace,
+        with: for<'r> fn(&'r Cuts<'r>) -> Rules<'r>,
+    ) -> Self {
         let wholes = Wholes::of(&serial.program.ranks[0]);
         let parts = shared_out(&job.program, grid_of(job, 0));
         let gauges = sampled_gauges(serial, 0);
@@ -157,12 +161,16 @@ impl<'a> Effects<'a> {
 
     /// The same if the model has solvers. The ranks must then pass the proof for plain ranks, which knows
     /// of those, and make one rank's checks. Blocks run all of that rank's solvers, which must have forms.
-    pub fn first_unproved_with_solvers(job: &'a Trace, serial: &'a Trace) -> Option<(&'a str, String)> {
+    pub fn first_unproved_with_solvers(
+        job: &'a Trace,
+        serial: &'a Trace,
+    ) -> Option<(&'a str, String)> {
         let lifted = Listed::new(serial, 0, Forms::new(serial).effects);
         let formless = lifted.effects.iter().find(|effect| effect.part.is_none());
         let formless = formless.map(|effect| (lifted.placed(effect).1, effect.kind.clone()));
         let (line, kind) = formless.or_else(|| {
-            let all = (job.recorders.len() > 1).then(|| Self::with_cuts(job, serial, |cuts| Rules::AllForBlocks(cuts)))?;
+            let all = (job.recorders.len() > 1)
+                .then(|| Self::with_cuts(job, serial, |cuts| Rules::AllForBlocks(cuts)))?;
             (all.calls_agree().err().map(|line| (line, Kind::Call)))
                 .or_else(|| Some((all.adds_up().err()?, Kind::Term)))
                 .or_else(|| Some((all.checks_all().err()?, Kind::Check)))

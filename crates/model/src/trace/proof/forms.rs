@@ -159,10 +159,14 @@ impl<'a> Forms<'a> {
             numbers,
             losses,
             effects,
-            cuts: if let Rules::All(cuts) | Rules::AllForBlocks(cuts) = rules { Some(cuts) } else { None },
+            cuts: if let Rules::All(cuts) | Rules::AllForBlocks(cuts) = rules {
+                Some(cuts)
+            } else {
+                None
+            },
             cuts_made,
             is_for_blocks: !matches!(rules, Rules::Few | Rules::All(_)),
- is_for_lift: matches!(rules, Rules::ForLift),
+            is_for_lift: matches!(rules, Rules::ForLift),
             rounded,
             candidates,
             steps,
@@ -359,7 +363,8 @@ impl<'a> Forms<'a> {
                 self.call(part.map(|formula| hash((call, formula))), given, site);
             }
             // Blocks make the same noise as one rank.
-            Some(Mark::Claims(claim)) if self.is_for_lift && matches!(claim.subject, Subject::Found) => {}
+            Some(Mark::Claims(claim))
+                if self.is_for_lift && matches!(claim.subject, Subject::Found) => {}
             Some(Mark::Claims(claim)) => {
                 let form = self.claimed(claim);
                 let form = form.map(|x| Form { formula: self.numbered(x.formula), ..x });

@@ -83,7 +83,8 @@ impl Forms<'_> {
     ) -> Option<(usize, usize)> {
         let (part, all, starts) = (self.shape(part), self.shape(all), starts?);
         let fits = |&at: &usize| {
-            let is_whole = |other: usize| other == at || (starts[other], part[other]) == (0, all[other]);
+            let is_whole =
+                |other: usize| other == at || (starts[other], part[other]) == (0, all[other]);
             all[at] == len
                 && all[at + 1..].iter().all(|&extent| extent == 1)
                 && starts[at] + part[at] <= len

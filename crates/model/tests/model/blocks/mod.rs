@@ -142,7 +142,12 @@ fn spoil(block: &mut Block, tables: &mut Tables, exact: ebbtide_ir::Value) {
                 ref op => panic!("{op:?} takes a field"),
             };
             let seen = tables.new_value(tables[inst.args[0]].clone());
-            block.insts.extend(fill(tables, std::mem::replace(&mut inst.args[0], seen), seen, nothing));
+            block.insts.extend(fill(
+                tables,
+                std::mem::replace(&mut inst.args[0], seen),
+                seen,
+                nothing,
+            ));
         }
         block.insts.push(inst);
         block.insts.extend(after);

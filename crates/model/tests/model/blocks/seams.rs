@@ -34,7 +34,10 @@ fn change(grid: &Grid, rng: &mut fastrand::Rng, [u, other]: [Traced; 2], n: Trac
             onward(select(x.lt(2) | y.gt(10), other, u))
         }
         // The sign of a zero must cross the seam too.
-        9 => u + (1.0 / grid.at(grid.exchange(&[(0.5 - u).stop_gradient() * 0.0])[0], by_y, by_x)).gt(0),
+        9 => {
+            u + (1.0 / grid.at(grid.exchange(&[(0.5 - u).stop_gradient() * 0.0])[0], by_y, by_x))
+                .gt(0)
+        }
         10 => {
             let padded = grid.exchange(&[other])[0];
             u + 0.1 * grid.interior((padded * padded.shift(&[0, by_x])).shift(&[by_y, 0]))
