@@ -107,7 +107,7 @@ def test_the_jet_has_the_same_products_on_blocks_as_on_plain_ranks(cluster):
             model, inputs, wrt=list(v), cluster=cluster, progress=False, interpret=True
         )
         found.append([*lin.jvp(v, outputs=["misfit", "top_speed"]).values(), *lin.hvp(v).values()])
-    for on_blocks, plain in zip(*found):
+    for on_blocks, plain in zip(*found, strict=True):
         error = np.linalg.norm(np.asarray(on_blocks) - np.asarray(plain))
         assert error < 1e-8 * np.linalg.norm(np.asarray(plain))
 
