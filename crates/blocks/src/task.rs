@@ -99,6 +99,8 @@ pub struct Task {
     scratch: *mut Line,
     /// For each entry of the rotation, a pointer to where its row's group 0 would be.
     table: Vec<*mut Line>,
+    /// The room for what is looked up there. A lane advances too often to allocate it each time.
+    pointers: Vec<*mut Line>,
     /// By node.
     partials: Vec<Partial>,
 }
@@ -226,6 +228,7 @@ impl Task {
             outflow,
             scratch,
             table,
+            pointers: Vec::new(),
             partials,
         }
     }
@@ -233,7 +236,7 @@ impl Task {
     /// Takes the turns before `until`, and gives the row before which other threads can read its
     /// results. It gives up if a quick form's result is not finite.
     pub fn advance(&mut self, until: i32) -> Option<i32> {
-        let (rotation, mut pointers) = (self.rotation.clone(), Vec::new());
+        let (rotation, mut pointers) = (self.rotation.clone(), std::mem::take(&mut self.pointers));
         for turn in self.turn..until {
             self.turn = turn;
             self.find_next_rows();
@@ -263,7 +266,7 @@ impl Task {
             self.look_up(&rotation.next, &mut pointers);
             self.table.copy_from_slice(&pointers);
         }
-        self.turn = until;
+        (self.turn, self.pointers) = (until, pointers);
         Some(self.outflow.settle(until).max(self.tile.y.start))
     }
 
