@@ -70,11 +70,57 @@ Most of these are from the run of 3,000 steps, with shared widths.
 | Keeping the past when a batch's length changes | Within 1.4% on Coast, but 7% for Tracers in reverse. Ended routes would keep their memory. |
 | Finding a width in the loop that makes the misses | The compiler took the vectors apart |
 
+## Runs along the border
+
+With batches of 16 steps the first pass sent about 3.5 bytes an element, and 50 to 75 MB/s on each real machine. Round trips there [grow long](robbed-machines.md) from about 80. The third order above had promised
+only 4 to 6%, but that was for short batches. A wave moves a third of a cell in a step, so strips that are 16 steps apart differ six times as much as neighbouring cells do.
+
+Rows 320 to 639 of the main job ran for 4,800 steps on six blocks, with the batches and halos of 32 machines. Two blocks' strips from about step 4,400, and from the reverse pass, were saved. These are estimates
+of bytes an element for their 3-D fields, with the best orders for each 8 x 16 cells and no cost for poor guesses of a width.
+
+| Predicted from the layers above, and | Forward | Reverse |
+|---|---|---|
+| 8 pasts, as before | 2.8 | 4.8 |
+| The whole border before it, with no past | 2.7 | 4.5 |
+| That, and 2 pasts | 2.1 | 4.5 |
+| That, and 4 pasts | 1.95 | 4.5 |
+| That, and 8 pasts | 1.9 | 4.5 |
+| That, and the cells across the border | 1.85 | 4.3 |
+| **Only the 16 cells of its own patch, and 4 pasts** | **2.2** | **4.6** |
+
+A whole border would make each patch wait for the one before it, and cells across it lie in one vector. So a patch is cut into *runs* along the border, and eight runs make a *bundle* with orders of its own.
+A miss expects the mean of its own last width and its neighbour's. These are the real packer's bytes on those strips. The first row is the same code with runs of one cell.
+
+| | Forward | With no past | Reverse | With no past |
+|---|---|---|---|---|
+| No runs | 3.08 | 5.68 | 5.14 | 5.88 |
+| **Runs of 16 cells down the rows, and 64 along them** | **2.31** | **3.38** | **4.87** | **5.12** |
+| Runs of 32 and 64 | 2.24 | 3.21 | 4.86 | 5.03 |
+
+A strip with no past now costs 1.5 times a usual one, where it cost 1.8 times a larger one. So moves, checkpoints and repeats that are off the log send less too. A whole gradient of 544 x 544 cells and 960 steps on four nodes
+sent 1.17 GB, against 1.67 and 1.71, with the same checksum.
+
+**The processor's time matters more than I had thought.** In a trace of real machines with AVX2, gathering and packing took 29 ns an element and the way back 17, which was 12% of the first pass. These are
+instructions for an element under `callgrind`, with AVX2.
+
+| | Packing | Unpacking |
+|---|---|---|
+| Prediction | 20 | 20 |
+| The Golomb code, at first | 51 | 40 |
+| **With eight excesses at once, no checks in its loops, and widths from a double's exponent** | **32** | **27** |
+| One width for eight, which the log has | 15 | 7 |
+
+Loops over whole lines of eight were a trap: the compiler gathered one lane of eight lines into each vector, and the search for orders took several times as long. Loops over plain numbers do not tempt it.
+With AVX2, a strip had also been gathered one number at a time.
+
 ## The log
 
 A batch's halos now take one write, after its last patch has come. Each field's entry begins with a table of its strips' offsets and checksums, and the index holds only the entry's place and the
 table's checksum. So the index has about 30 bytes for a field, where it had about 15 for each patch, and a sound strip of another step or job cannot pass. `--disk` limits the file as before. If one
 block's write fails, no block keeps more, and those steps are repeated over the network. A damaged entry is a fault of its machine, and the job goes on in a new epoch.
+
+Its strips are packed again, with no past, since they are read in any order. That takes 3.7 bytes an element in place of 8. The Golomb code took 3.4, for over twice the instructions.
+I reckon that packing costs about what it saves in copies, once [pages are cheap](fresh-pages.md). It is for the disk's room and speed.
 
 A repeat's entries are announced to the disk when its batch is queued. That goes in pieces of 128 KiB, since Linux cuts a request to the disk's read-ahead.
 
@@ -92,5 +138,4 @@ Those figures are from the script that this one was adapted from. This one has r
 1. Time the last two packers in the replay, and then on real links. Time the main job with a page cache smaller than its log.
 2. Entries are still found by step, place and exact depths. They survive neither another period nor another division, so sliding cuts must retrace their divisions, or key entries by area.
 3. A damaged entry costs an epoch. Fetching it again needs the sender to repeat that step too.
-4. Prediction is the largest part of packing in a real job, probably because the past has left the cache. Prefetch it, and unpack two groups at once, since each layer waits for the one above.
-5. The log is not packed. Its strips are read in any order, so only the layers above could predict them.
+4. Cotangents hardly shrink. A gauge's impulse spreads as rings that are a few cells wide, which nothing here foresees.
