@@ -205,8 +205,10 @@ def test_the_ledger_has_a_calibrations_own_curve(grant, tmp_path):
     with pytest.raises(KeyboardInterrupt):
         calibrate(9, callback=interrupt)
     assert shown() == (misfits, False)
-    calibrate(1)
+    calibrate(0)
     assert shown() == (misfits, False)
+    calibrate(1)
+    assert shown() == (misfits[:2], True)
     calibrate(2, fresh=True)
     assert shown() == (misfits[:3], True)
     eb.submit_calibration(hilly, inputs, iterations=3, cluster=ivy.file, **options).wait(False)

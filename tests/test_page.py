@@ -53,7 +53,7 @@ def test_a_calibration_leads_to_its_curve_its_jobs_and_their_maps(browser, clust
         assert (browser.texts("#user"), browser.texts("td a[title]")) == (["ada"], [MARKUP] * 3)
         assert browser.fits_a_phone()
         browser.click("Calibrations")
-        browser.sees("Least misfit")
+        browser.sees("Best fit's misfit")
         browser.click("<img")
         browser.counts("circle", 3)
         assert (browser.texts("h1"), browser.texts("main img")) == ([MARKUP], [])
@@ -162,6 +162,7 @@ def test_a_job_is_followed_through_the_loss_of_the_leader(browser, desk):
         with link(cluster=cluster.folder) as url:
             browser.open(f"{url}#/jobs/{job.id}")
             browser.sees("The mark is the newest checkpoint")
+            browser.counts(".division span", len(job.status()["nodes"]))
             lost = cluster.leader()
             other = next(node for node in cluster.nodes.values() if node is not lost)
             with cluster.without(other, signal.SIGSTOP):
@@ -197,9 +198,9 @@ def test_long_lists_come_a_page_at_a_time(browser, desk):
             browser.sees("1 to 50 of 120")
             browser.click("Next")
             browser.sees("51 to 100 of 120")
-            assert browser.texts("td:nth-child(6)") == [str(n) for n in range(51, 101)]
+            assert browser.texts("td:nth-child(7)") == [str(n) for n in range(51, 101)]
             browser.find("input").send_keys("RUN 17")
-            eventually(lambda: browser.texts("td:nth-child(6)") == ["17", "77"], "the search")
+            eventually(lambda: browser.texts("td:nth-child(7)") == ["17", "77"], "the search")
             browser.click("Calibrations")
             browser.sees("1 to 50 of 60")
 
@@ -285,12 +286,16 @@ def test_a_search_shows_its_iterations_and_an_unknown_name_nothing(browser, clus
     job = ask("calibrate", "coastal", file, detach=True, **options)["job"]
     with link(cluster=di) as url:
         browser.open(f"{url}#/calibrations?owner=di&name=tides")
-        browser.sees("finished", ".title")
+        browser.sees("not converged", ".title")
+        browser.sees("it has run all its iterations", ".reason")
+        browser.sees(f"Result{job}", ".figures")
         browser.sees("Iterations2", ".figures")
         browser.counts("circle", 3)
         browser.counts("canvas[role=img]", 3)
         browser.open(f"{url}#/jobs/{job}")
         browser.sees("searching", ".legend")
+        browser.click("Jobs")
+        browser.sees("dicalibration", "tbody tr")
         browser.open(f"{url}#/calibrations?owner=di&name=tidse")
         browser.sees("There is no calibration")
         assert browser.complaints() == []

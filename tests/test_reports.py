@@ -165,13 +165,25 @@ def test_a_calibrations_figures_are_its_results(user, show, browser, tmp_path, m
     assert max(spans) < series["jobs_s"] < sum(spans) + 1e-3
 
     shown = show(f"calibrations?owner={user.name}&name={series['name']}")
-    labels = "Gradients", "First misfit", "Least misfit"
-    wanted = pytest.approx([gradients, misfits[0], misfits.min()], rel=1e-5)
-    assert [float(shown[label]) for label in labels] == wanted
-    curve = [float(title.split(": ")[1]) for title in browser.texts("circle")]
-    assert curve == pytest.approx(misfits, rel=1e-6)
+    labels = "Gradients", "First misfit", "Misfit", "Cost"
+    wanted = pytest.approx([gradients, misfits[0], best.misfit, best.cost], rel=1e-5)
+    assert [float(shown[label].split()[0]) for label in labels] == wanted
+    curves = [float(title.split(": ")[1]) for title in browser.texts("circle")]
+    assert curves == pytest.approx([*misfits, *best.history.cost.values], rel=1e-6)
+    assert best.converged and browser.texts(".title .tag") == ["converged"]
+    browser.sees(best.reason, ".reason")
+    assert ("gauss-newton" in {job["kind"] for job in jobs}) == (method == "gauss-newton")
     show("calibrations")
-    assert [float(cell) for cell in browser.texts("td")[3:6]] == wanted
+    assert [float(cell) for cell in browser.texts("td")[3:7]] == wanted
+
+
+def test_an_attached_search_that_fails_between_its_jobs_says_why(user, show, browser, tmp_path):
+    options = {"wrt": "x", "method": "gauss-newton", "series": "no residuals", "interpret": True}
+    with pytest.raises(eb.Error) as failure:
+        eb.calibrate(hilly, {"x": np.full(9, 0.3)}, cluster=user.file, logbook=tmp_path, **options)
+    show(f"calibrations?owner={user.name}&name=no residuals")
+    assert browser.texts(".title .tag") == ["failed"]
+    browser.sees(str(failure.value)[:60], ".failure")
 
 
 def test_searches_that_share_a_series_keep_their_own_courses(user, show, browser, tmp_path):

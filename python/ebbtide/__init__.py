@@ -61,7 +61,7 @@ from ebbtide.tracing.observations import Observations
 from ebbtide.tracing.positions import axes_rise
 from ebbtide.tracing.readings import Readings
 from ebbtide.tracing.request import Request, Status, waitall, waitany, waitsome
-from ebbtide.trust import check_gradient, inspect
+from ebbtide.trust import adjoint_size, check_gradient, inspect
 
 __version__: str = _native.VERSION
 __all__ = [
@@ -102,6 +102,7 @@ __all__ = [
     "TracedModel",
     "add_misfit",
     "add_residuals",
+    "adjoint_size",
     "asarray",
     "axes_rise",
     "bilinear",

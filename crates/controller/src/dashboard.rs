@@ -277,13 +277,15 @@ impl<'a> Viewer<'a> {
                 "name": name,
                 "start": self.iterates(owner, name).first(),
                 "reached": self.iterates(owner, name).last(),
+                "result": self.result_of(owner, name, &entries),
                 "saved": saved.len(),
                 "gradients": self.course(owner, name).and_then(Course::gradients).unwrap_or(gradients),
                 "jobs_s": time_in(&saved),
                 "unfinished": jobs.iter().filter(|job| job.ended.is_none()).count(),
                 "failure": last.and_then(|job| job.failure).map(Error::to_string),
                 "cancelled": last.is_some_and(Entry::is_cancelled),
-                "finished": conclusion.is_some_and(|end| end.refusal.is_none()),
+                "finished": conclusion.is_some_and(|end| end.is_finished()),
+                "verdict": conclusion.and_then(|end| end.verdict.as_ref()),
                 "refusal": conclusion.and_then(|end| end.refusal.as_ref()),
                 "first_misfit": misfits.first(),
                 "least_misfit": misfits.iter().copied().reduce(f64::min),
@@ -291,6 +293,17 @@ impl<'a> Viewer<'a> {
             })
         });
         json!({ "matching": all.len(), "series": Vec::from_iter(page) })
+    }
+
+    /// The saved calibration, if any, that has ended where a series' course does.
+    fn result_of(&self, owner: &str, name: &str, entries: &[Entry<'a>]) -> Option<JobId> {
+        let misfit = self.iterates(owner, name).last()?.misfit;
+        let is_its = |entry: &&Entry<'a>| {
+            let mut claims = self.claims(entry).filter(|(by, _)| *by == owner);
+            (entry.kind, entry.misfit) == (Some(Kind::Calibration), Some(misfit))
+                && claims.any(|(_, claim)| claim.all_series().any(|its| its == name))
+        };
+        entries.iter().filter(is_its).max_by_key(|entry| entry.ended).map(|entry| entry.id)
     }
 
     fn course(&self, owner: &str, name: &str) -> Option<&'a Course> {
@@ -324,7 +337,8 @@ impl<'a> Viewer<'a> {
                 "misfit": job.misfit,
                 "failure": job.failure.map(Error::to_string),
                 "cancelled": job.is_cancelled(),
-                "finished": conclusion.is_some_and(|end| end.refusal.is_none()),
+                "finished": conclusion.is_some_and(|end| end.is_finished()),
+                "verdict": conclusion.and_then(|end| end.verdict.as_ref()),
                 "refusal": conclusion.and_then(|end| end.refusal.as_ref()),
             })
         }))

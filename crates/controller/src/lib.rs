@@ -9,6 +9,7 @@ mod clock;
 mod cuts;
 mod dashboard;
 mod disks;
+mod efforts;
 mod environment;
 mod experience;
 mod failure_detector;

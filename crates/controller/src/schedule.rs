@@ -63,6 +63,7 @@ pub struct SoftState {
     pub losses: super::losses::Losses,
     pub searches: super::archive::Searches,
     pub epoch_status: BTreeMap<Stamp, EpochStatus>,
+    pub efforts: super::efforts::Efforts,
     /// The jobs that wait for machines with more memory.
     pub outsized: BTreeSet<JobId>,
     /// Why each queued job is not running.
@@ -168,6 +169,7 @@ impl SoftState {
     fn forget_the_past(&mut self, ledger: &Ledger) {
         let (now, epochs) =
             (self.detector.now, ledger.epochs().map(|e| e.id).collect::<BTreeSet<_>>());
+        self.efforts.follow(ledger, &self.epoch_status);
         self.epoch_status.retain(|id, _| epochs.contains(id));
         self.experience.forget_the_past(now, |id| epochs.contains(id));
         self.attended.retain(|_, seen| now - *seen < UNATTENDED);

@@ -103,7 +103,9 @@ impl Controller {
             steps: heard.map_or(0, |heard| heard.steps),
             machines: seats.len(),
             nodes: seats.iter().map(|seat| seat.address.clone()).collect(),
-            efforts: heard.map(|heard| heard.efforts.clone()).unwrap_or_default(),
+            efforts: std::iter::zip(seats, heard.into_iter().flat_map(|heard| &heard.efforts))
+                .map(|(seat, now)| soft_state.efforts.in_all(id, &seat.address, now))
+                .collect(),
             recoveries: job.epochs.saturating_sub(1),
             checkpoint,
             resumed_from: job.epoch().and_then(Epoch::resumed_from),

@@ -292,7 +292,14 @@ impl Client {
         is_profiled: bool,
         watch: Watch,
     ) -> Result<Saved> {
-        with_submission(problem, options, goal, is_profiled, |job| self.see_through(job, watch))
+        with_submission(problem, options, goal, is_profiled, |job| {
+            let mut end = self.see_through(job, watch);
+            if let Err(ebbtide_protocol::Error::Job(ebbtide_runtime::Error::Model(why))) = &mut end
+            {
+                crate::cells::place(why, &problem.program);
+            }
+            end
+        })
     }
 
     fn see_through(&self, job: &Submission, watch: Watch) -> ebbtide_protocol::Result<Saved> {

@@ -19,6 +19,7 @@
 //! # Ok::<(), ebbtide::Error>(())
 //! ```
 
+mod cells;
 pub mod check;
 mod client;
 #[doc(hidden)]

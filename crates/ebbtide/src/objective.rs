@@ -70,8 +70,17 @@ impl Objective {
 
     /// The model at its present values, for other products than the gradient.
     pub fn linearization(&self) -> Result<crate::Linearization> {
+        self.linearized(None)
+    }
+
+    /// The same for a search, whose products are listed with its gradients.
+    pub fn linearization_in_series(&self) -> Result<crate::Linearization> {
+        self.linearized(self.options.series.clone())
+    }
+
+    fn linearized(&self, series: Option<String>) -> Result<crate::Linearization> {
         let problem = Problem { program: self.given.clone(), ..self.problem.clone() };
-        crate::Linearization::new(problem, Options { series: None, ..self.options.clone() })
+        crate::Linearization::new(problem, Options { series, ..self.options.clone() })
     }
 
     pub fn is_compared(&self) -> bool {

@@ -160,7 +160,21 @@ impl Outcome {
             let warning = format!("the job that made this result passed `{option}`, since {why}");
             Some(crate::printable_line(&warning).to_string())
         });
-        self.loop_warnings().into_iter().chain(passed).collect()
+        self.loop_warnings().into_iter().chain(self.growth_warning()).chain(passed).collect()
+    }
+
+    /// No choice of units makes so steep a slope, but a chaotic model's adjoint grows without end.
+    fn growth_warning(&self) -> Option<String> {
+        const ABSURD: f64 = 1e30;
+        let least = ABSURD * self.models_misfit()?.abs().max(1.0);
+        let (name, slope) = self.gradient.iter().find_map(|(name, gradient)| {
+            let most = gradient.elements.iter().fold(0.0, |most, x| x.abs().max(most));
+            (most > least).then_some((name, most))
+        })?;
+        Some(format!(
+            "the gradient for `{name}` reaches {slope:.1e}. If the model is chaotic, its run may be \
+             too long: `eb.adjoint_size` shows how the adjoint grows over the steps"
+        ))
     }
 
     /// All but the arrays.

@@ -8,14 +8,17 @@ import { Maps } from "./maps.js";
 import { Listing, card, figures, jobLink, seriesLink, table, tag } from "./parts.js";
 
 const REMARK = "The model's own misfit, without priors. A grey point was no better than an earlier one.";
+const cost = ({ misfit, prior }) => misfit + prior;
 const misfit = (value) => (value == null ? "–" : real(value, 6));
 
 /** A line search may survive a job's failure, so only the last job's ends a calibration. */
-function state(isUnfinished, { failure, cancelled, finished, refusal } = {}) {
+function state(isUnfinished, { failure, cancelled, finished, refusal, verdict } = {}) {
   if (isUnfinished) return tag("forward", "running");
-  if (finished) return tag("saved", "finished");
+  if (verdict?.end === "Converged") return tag("saved", "converged");
+  if (verdict?.end === "Unconverged") return tag("unconverged", "not converged");
+  if (finished) return tag("other", "finished");
   if (refusal) return tag("failed", "refused");
-  if (failure) return tag("failed");
+  if (failure || verdict) return tag("failed");
   return cancelled ? tag("cancelled") : tag("other", "idle");
 }
 
@@ -29,10 +32,11 @@ export function calibrations(refresh) {
         series,
         ["Name", ".prose", ({ owner, name }) => seriesLink(owner, name)],
         ["User", ".text", ({ owner }) => owner],
-        ["State", "", (series) => h("span", { title: series.refusal ?? series.failure }, state(series.unfinished > 0, series))],
+        ["State", "", (series) => h("span", { title: series.refusal ?? series.verdict?.reason ?? series.failure }, state(series.unfinished > 0, series))],
         ["Gradients", ".number", ({ gradients }) => count(gradients)],
         ["First misfit", ".number.wide", ({ first_misfit }) => misfit(first_misfit)],
-        ["Least misfit", ".number", ({ least_misfit }) => misfit(least_misfit)],
+        ["Best fit's misfit", ".number", ({ reached, least_misfit }) => misfit(reached?.misfit ?? least_misfit)],
+        ["Its cost", ".number.wide", ({ reached }) => misfit(reached && cost(reached))],
         ["Last submitted", ".number.wide", ({ latest }) => moment(latest)],
       );
       list.show(matching, rows, "There are no calibrations yet. `ebbtide calibrate` starts one.");
@@ -52,8 +56,9 @@ export function calibration({ owner, name }) {
       }
       const reached = iterates.at(-1);
       const saved = jobs.filter((job) => job.misfit != null);
-      const points = reached ? iterates : saved;
-      const [first, least] = [points[0], points.reduce((a, b) => (b.misfit < a.misfit ? b : a), points[0])];
+      const first = iterates[0] ?? saved[0];
+      // A search's best point is its latest. A prior may have raised the misfit on the way there.
+      const least = reached ?? saved.reduce((a, b) => (b.misfit < a.misfit ? b : a), first);
       const there = saved.filter((job) => job.misfit === least.misfit);
       const gradient = there.findLast((job) => job.kind === "gradient");
       const best = gradient ?? there.at(-1);
@@ -61,28 +66,33 @@ export function calibration({ owner, name }) {
       const [last, failed] = [jobs.at(-1), jobs.filter((job) => job.failure)];
       const refusal = !current && last?.refusal && h("p.failure", "Its next job was refused: ", last.refusal);
       const failure = !current && !last?.finished && last?.failure && h("p.failure", "Its last job, ", jobLink(last.job), ", failed: ", last.failure);
+      const verdict = !current && whole?.verdict;
+      const ending = verdict && (verdict.end === "Failed" ? h("p.failure", "It failed: ", verdict.reason) : h("p.reason", `It ended because ${verdict.reason}.`));
       const facts = figures(
         ["User", owner],
         reached && ["Iterations", count(reached.iteration)],
         ["Gradients", count((whole ?? reached)?.gradients ?? 0)],
         failed.length > 0 && ["Failed jobs", count(failed.length), jobLink(failed.at(-1).job)],
         first && ["First misfit", misfit(first.misfit)],
-        least && ["Least misfit", misfit(least.misfit), best && jobLink(best.job)],
+        least && [reached ? "Misfit" : "Least misfit", misfit(least.misfit), best && jobLink(best.job)],
+        reached && ["Cost", misfit(cost(reached)), reached.prior > 0 && `with ${misfit(reached.prior)} from the prior`],
+        whole?.result && ["Result", jobLink(whole.result)],
         whole?.saved > 0 && ["Took", duration(whole.jobs_s), `in ${counted(whole.saved, "saved job")}`],
         current && ["Under way", jobLink(current.job)],
       );
       // A card's padding and borders take the rest.
       const width = body.clientWidth - 34;
-      const title = h("div.row.title", h("h1", name), state(current, last));
-      const fall = reached ? card("Misfit", descent(iterates, width)) : least && card("Misfit", curve(saved, width), h("p.faint", REMARK));
-      show(body, title, h("section.card", facts, refusal || failure), fall);
-      maps.of(gradient?.job, "The gradient at the least misfit");
+      const title = h("div.row.title", h("h1", name), state(current, whole ?? last));
+      const costs = iterates.some(({ prior }) => prior > 0) && card("Cost, with the prior", descent(iterates, width, cost));
+      const fall = reached ? card("Misfit", descent(iterates, width, (it) => it.misfit)) : least && card("Misfit", curve(saved, width), h("p.faint", REMARK));
+      show(body, title, h("section.card", facts, refusal || failure || ending), fall, costs);
+      maps.of(gradient?.job, "The misfit's gradient at the best fit");
     },
   };
 }
 
-function descent(iterates, width) {
-  const line = iterates.map(({ iteration, misfit }) => ({ x: iteration, y: misfit, title: `Iteration ${iteration}: ${real(misfit, 7)}` }));
+function descent(iterates, width, of) {
+  const line = iterates.map((it) => ({ x: it.iteration, y: of(it), title: `Iteration ${it.iteration}: ${real(of(it), 7)}` }));
   return chart({ width, height: 280, line, points: line, across: "iteration", mayBeLogarithmic: true });
 }
 

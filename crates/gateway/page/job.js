@@ -123,7 +123,8 @@ function spans({ status: { times, stage }, attempts, searches }, now) {
     for (const phase of spent ? PHASES : []) reach(phase, Math.min(end, at + spent[`${phase}_s`]));
     // The rest has passed since the job last told of itself.
     const isSaved = stage === "Saved" && i === attempts.length - 1;
-    if (ended) reach(isSaved ? "saving" : "lost", end);
+    // A search loses nothing, since its gradients are kept.
+    if (ended) reach(isSaved ? "saving" : searches ? "searching" : "lost", end);
     else reach(stage === "Saving" ? "saving" : (PHASES.findLast((phase) => spent?.[`${phase}_s`]) ?? "preparing"), end);
   });
   reach("queued", times.ended ?? now);
@@ -154,16 +155,34 @@ function effort(spent) {
 
 function machines({ nodes, efforts }) {
   if (efforts.length < 2) return null;
+  const seats = efforts.map((effort, seat) => ({ ...effort, node: nodes[seat], number: seat + 1 }));
   return card(
     "Machines",
     table(
-      efforts.map((effort, seat) => ({ ...effort, node: nodes[seat] })),
+      seats,
+      ["", ".faint", ({ number }) => number],
       ["Address", "", ({ node }) => node],
       ["Share", ".number", ({ share }) => percent(share)],
       ["Computing", ".number", ({ computing_s }) => duration(computing_s)],
       ["Waiting", ".number", ({ waiting_s }) => duration(waiting_s)],
     ),
+    division(seats),
   );
+}
+
+/** The grid, with the cells that each machine has just now. */
+function division(seats) {
+  const blocks = seats.flatMap((seat) => seat.areas.map((area) => ({ ...seat, area })));
+  if (!blocks.length) return null;
+  const [rows, columns] = [1, 3].map((end) => Math.max(...blocks.map(({ area }) => area[end])));
+  const part = (cells, all) => `${(100 * cells) / all}%`;
+  const block = ({ area: [bottom, top, left, right], node, number, computing_s, waiting_s }) => {
+    const place = `bottom: ${part(bottom, rows)}; height: ${part(top - bottom, rows)}; left: ${part(left, columns)}; width: ${part(right - left, columns)}`;
+    const title = `${node}: rows ${bottom} to ${top - 1}, columns ${left} to ${right - 1}`;
+    return h("span", { title, style: `${place}; --busy: ${part(computing_s, computing_s + waiting_s || 1)}` }, number);
+  };
+  const shape = `aspect-ratio: ${Math.min(8, Math.max(0.6, columns / rows))}`;
+  return [h("div.division", { style: shape }, blocks.map(block)), h("p.faint", "Row 0 is at the bottom. The deeper its colour, the less a machine waits.")];
 }
 
 function attempts({ status, attempts }, now) {

@@ -39,6 +39,7 @@ function rows(jobs, { now }) {
     jobs,
     ["Job", "", (job) => jobLink(job.job)],
     ["User", ".text.short", (job) => h("span", { title: job.owners.join(", ") }, job.owners.join(", "))],
+    ["Kind", ".wide", (job) => job.kind],
     ["Model and inputs", ".text.wide", subject],
     ["Stage", "", (job) => [tag(stageOf(job)), job.express && h("span.faint.wide", ", express")]],
     ["Progress or misfit", ".text", headway],

@@ -185,9 +185,9 @@ impl Lead {
             self.result_bytes.store(ready.compiled.result_bytes, Relaxed);
             let shares = self.ask_all::<Vec<Bytes>>(|_| Task::Collect);
             let (shares, ()) = futures::try_join!(shares, self.rate_at_end(&ready.planned))?;
-            Ok::<_, EpochError>((self.merge(&ready, shares.concat()).await?, ready))
+            self.merge(&ready, shares.concat()).await
         };
-        let ((result, misfit), ready) = tokio::select! {
+        let (result, misfit, steps) = tokio::select! {
             biased;
             failure = self.follow_seats() => return Err(failure),
             never = self.watch_for_holders() => match never {},
@@ -199,7 +199,7 @@ impl Lead {
             never = self.make_room(result.len()) => match never {},
             saved = self.save(result) => saved?,
         };
-        Ok(Report::Saved { result, steps: ready.planned.steps, misfit, spent: self.spent() })
+        Ok(Report::Saved { result, steps, misfit, spent: self.spent() })
     }
 
     async fn run_ranks(&self, ready: &PreparedJob, resume: &Manifests) -> Result<(), EpochError> {
@@ -334,12 +334,17 @@ impl Lead {
                 let sweeps_s = status.spent.forward_s + status.spent.reverse_s;
                 let effort = |(seat, (share, threads)): (&SeatStatus, (f64, usize))| {
                     let computing_s = seat.busy_s / threads.max(1) as f64;
-                    Effort { share, computing_s, waiting_s: (sweeps_s - computing_s).max(0.0) }
+                    let waiting_s = (sweeps_s - computing_s).max(0.0);
+                    Effort { share, computing_s, waiting_s, areas: seat.areas.clone() }
                 };
                 status.efforts = seat_statuses.iter().zip(shares).map(effort).collect();
                 // Ranks that resume have none until they have read their checkpoint.
                 if progress.fraction > 0.0 {
                     status.progress = progress;
+                    // A loop may have stopped early.
+                    if progress.reversed_steps > 0 {
+                        status.steps = status.steps.min(progress.forward_steps);
+                    }
                     if status.stage == Stage::Starting {
                         status.stage = Stage::Running;
                     }
@@ -352,7 +357,7 @@ impl Lead {
         &self,
         PreparedJob { compiled, planned, laps, .. }: &PreparedJob,
         shares: Vec<Bytes>,
-    ) -> Result<(Spool, f64), EpochError> {
+    ) -> Result<(Spool, f64, u64), EpochError> {
         let Allocation { job, recoveries, earlier, ref seats, .. } = self.allocation;
         let plan = planned.plan.clone();
         let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
@@ -378,7 +383,7 @@ impl Lead {
         let merger = self.node.start_worker(order)?;
         let (result, misfit, sweeps) = self.feed(merger).await?;
         self.tell(|status| status.spent.settle(&sweeps, earlier));
-        Ok((result, misfit))
+        Ok((result, misfit, sweeps.steps))
     }
 
     /// Returns once the ledger has the report, or has refused it because the epoch is over.

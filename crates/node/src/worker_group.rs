@@ -103,6 +103,7 @@ pub struct SeatStatus {
     /// These two are as in a [`Pulse`].
     pub work: u64,
     pub cells: u64,
+    pub areas: Vec<[i32; 4]>,
     pub sent_bytes: u64,
     /// The longest that any of its workers has been kept from running.
     pub frozen_s: f64,
@@ -307,6 +308,7 @@ impl WorkerGroup {
             work: state.pulses.iter().map(|pulse| pulse.work).sum(),
             sent_bytes: state.pulses.iter().map(|pulse| pulse.sent_bytes).sum(),
             cells: state.pulses.iter().map(|pulse| pulse.cells).sum(),
+            areas: state.pulses.iter().filter_map(|pulse| pulse.area).collect(),
             frozen_s: state.pulses.iter().map(|pulse| pulse.frozen_s).fold(0.0, f64::max),
             due: state.is_spawned && state.pulses.iter().all(|pulse| pulse.due),
             done: state.is_done(),

@@ -105,6 +105,7 @@ pub enum Change {
         refusal: Option<String>,
         /// All that it has asked for, with the probes after its last iterate.
         gradients: Option<u64>,
+        verdict: Option<crate::Verdict>,
     },
     /// The asker's calibration has come to these points. A `fresh` one starts its curve anew.
     Reach {
@@ -119,9 +120,14 @@ pub enum Change {
 }
 
 impl Change {
-    pub fn conclude(series: String, mut refusal: Option<String>, gradients: Option<u64>) -> Self {
+    pub fn conclude(
+        series: String,
+        mut refusal: Option<String>,
+        gradients: Option<u64>,
+        verdict: Option<crate::Verdict>,
+    ) -> Self {
         refusal.iter_mut().for_each(|words| crate::error::abridge(words, limits::REFUSAL_BYTES));
-        Self::Conclude { series, refusal, gradients }
+        Self::Conclude { series, refusal, gradients, verdict }
     }
 
     /// As it is meant when it comes from outside.
@@ -155,9 +161,10 @@ impl Change {
             Self::Drain { address, .. } => {
                 limits::check("bytes in an address", address.len() as u64, limits::ADDRESS_BYTES)
             }
-            Self::Conclude { series, refusal, .. } => {
+            Self::Conclude { series, refusal, verdict, .. } => {
                 limits::check("bytes in a series' name", series.len() as u64, limits::NAME_BYTES)?;
-                let bytes = refusal.as_ref().map_or(0, |words| words.len() as u64);
+                let words = refusal.iter().chain(verdict.iter().map(|it| &it.reason));
+                let bytes = words.map(|words| words.len() as u64).sum();
                 limits::check("bytes in a refusal", bytes, limits::REFUSAL_BYTES as u64)
             }
             Self::Reach { series, iterates, .. } => {

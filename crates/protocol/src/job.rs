@@ -439,14 +439,17 @@ pub struct Status {
     pub search: Option<Searching>,
 }
 
-/// What one machine has done since its job last started.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// What one machine has done for a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
     /// Its part of a step's work just now, from 0 to 1. On blocks that is its part of the cells.
     pub share: f64,
     /// These two are the mean of its threads.
     pub computing_s: f64,
     pub waiting_s: f64,
+    /// Of its blocks just now: the start and the end of their rows, and those of their columns.
+    #[serde(default)]
+    pub areas: Vec<[i32; 4]>,
 }
 
 impl Status {

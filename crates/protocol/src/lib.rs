@@ -39,7 +39,7 @@ pub use machine::{Build, Capacity, Drain, Machine};
 pub use memory::{Memory, PROCESS_BYTES};
 pub use part::{PART_BYTES, Part};
 pub use result::{Frame, Laps, OnDisk, Origin, Placed, Profile, Saved, Unloaded, Verified};
-pub use search::{Asker, CALIBRATION, Case, Iterate, Search, Searching};
+pub use search::{Asker, CALIBRATION, Case, Ending, Iterate, Search, Searching, Verdict};
 pub use slabs::{Precision, Slabs};
 
 pub fn random() -> u64 {

@@ -167,6 +167,8 @@ pub struct Pulse {
     pub sent_bytes: u64,
     /// Those that a block now computes for a step.
     pub cells: u64,
+    /// A block's own cells, as in an [`Effort`](crate::Effort).
+    pub area: Option<[i32; 4]>,
 }
 
 /// A piece of a rank's part of a stored checkpoint. Those after its last are empty.
@@ -363,7 +365,7 @@ pub enum Errand {
     Note(Iterate),
     Keep,
     /// With the misfit, and the number of gradients that were asked for.
-    Save(f64, u64),
+    Save(f64, u64, crate::Verdict),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -65,6 +65,32 @@ impl Iterate {
     }
 }
 
+/// How a search has ended, and why.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub end: Ending,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    Converged,
+    Unconverged,
+    /// It has no result.
+    Failed,
+}
+
+impl Verdict {
+    pub fn new(end: Ending, mut reason: String) -> Self {
+        crate::error::abridge(&mut reason, crate::limits::REFUSAL_BYTES);
+        Self { end, reason }
+    }
+
+    pub fn of_result(is_converged: bool, reason: String) -> Self {
+        Self::new(if is_converged { Ending::Converged } else { Ending::Unconverged }, reason)
+    }
+}
+
 /// How far a calibration in the cluster has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Searching {

@@ -4,6 +4,7 @@ use crate::errors::from_job;
 use crate::options::Options;
 use crate::posterior::GaussNewton;
 use crate::run::{Client, Outcome, Problem, Watcher};
+use ebbtide_protocol::{Ending, Verdict};
 use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::prelude::*;
 
@@ -52,9 +53,16 @@ impl Objective {
         client: &Client,
         series: String,
         refusal: Option<String>,
-        gradients: Option<u64>,
+        end: Option<(Option<(u64, bool)>, String)>,
     ) {
-        _ = py.detach(|| client.0.change(&ebbtide::Change::conclude(series, refusal, gradients)));
+        // A search with a result gives its gradients, and whether it has converged.
+        let gradients = end.as_ref().and_then(|(result, _)| Some(result.as_ref()?.0));
+        let verdict = end.map(|(result, reason)| match result {
+            Some((_, is_converged)) => Verdict::of_result(is_converged, reason),
+            None => Verdict::new(Ending::Failed, reason),
+        });
+        let change = ebbtide::Change::conclude(series, refusal, gradients, verdict);
+        _ = py.detach(|| client.0.change(&change));
     }
 
     /// The same for the points that it has come to.
@@ -92,10 +100,14 @@ impl Objective {
         free: Vec<(String, PyReadonlyArray1<bool>)>,
         owners: Vec<Option<usize>>,
         values: PyReadonlyArray1<f64>,
+        is_in_series: bool,
     ) -> PyResult<GaussNewton> {
         let free = free.into_iter().map(|(name, cells)| (name.into(), cells.as_array().to_vec()));
-        let models = events.iter().map(|event| event.0.linearization().map_err(from_job));
-        let models: Vec<_> = models.collect::<PyResult<_>>()?;
+        let models = events.iter().map(|event| match is_in_series {
+            true => event.0.linearization_in_series(),
+            false => event.0.linearization(),
+        });
+        let models: Vec<_> = models.collect::<Result<_, _>>().map_err(from_job)?;
         ebbtide::GaussNewton::of_members(
             &Vec::from_iter(&models),
             free.collect(),

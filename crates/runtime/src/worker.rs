@@ -360,6 +360,16 @@ impl Worker {
         }
     }
 
+    /// Tells the ends of the rows and of the columns that are its block's own just now.
+    pub fn area_meter(&self) -> impl Fn() -> Option<[i32; 4]> + use<> {
+        let around = Arc::downgrade(&self.around);
+        move || {
+            let area = around.upgrade()?.counters.first()?.area.lock().unwrap().clone();
+            let (rows, columns) = (&area.rows, &area.columns);
+            (!area.is_empty()).then_some([rows.start, rows.end, columns.start, columns.end])
+        }
+    }
+
     pub fn progress(&self) -> Progress {
         let counters = || self.around.counters.iter();
         let steps = counters().map(|counters| counters.steps.each_ref().map(|n| n.load(Relaxed)));

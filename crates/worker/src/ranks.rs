@@ -149,7 +149,7 @@ pub(super) fn run(
         super::theft::watch(threads, ranks.theft_reporter());
     }
     let (finished, holder) = (&AtomicBool::new(false), saver.holder.clone());
-    let (phase, meter) = (saver.phase_finder(), ranks.work_meter());
+    let (phase, meter, area) = (saver.phase_finder(), ranks.work_meter(), ranks.area_meter());
     // The saver never returns, so the network stays up for the workers that are not done.
     std::thread::scope(|scope| {
         scope.spawn(move || {
@@ -170,6 +170,7 @@ pub(super) fn run(
                 phase: phase(),
                 work,
                 cells,
+                area: area(),
                 sent_bytes: network.sent_bytes(),
                 disk_bytes: disk.appended_bytes(),
             };

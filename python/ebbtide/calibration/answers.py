@@ -47,7 +47,7 @@ class Answers:
         """The logbook keeps no products. A search that resumes finds them saved on the cluster."""
         objective = self._objective
         if not np.array_equal(values, self._matrix[0]):
-            self._matrix = values, objective._gauss_newton(values)
+            self._matrix = values, objective._gauss_newton(values, is_in_series=True)
         self._stats.products += 1
         try:
             return self._matrix[1].multiply(

@@ -159,10 +159,10 @@ class Events:
     def traffic(self) -> list[int]:
         return [sum(column) for column in zip(*(x.traffic() for x in self.each), strict=True)]
 
-    def gauss_newton(self, free: Any, values: Any) -> Any:
+    def gauss_newton(self, free: Any, values: Any, is_in_series: bool) -> Any:
         cells = [(home.input, free[name].ravel()) for name, home in self.homes.items()]
         owners = [home.owner for home in self.homes.values()]
-        return _native.Objective.gauss_newton(self.each, cells, owners, values)
+        return _native.Objective.gauss_newton(self.each, cells, owners, values, is_in_series)
 
     def evaluate(self, client: Any, watcher: Any) -> Any:
         """Their outcomes, from jobs that run side by side."""

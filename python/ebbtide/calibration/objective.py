@@ -3,7 +3,7 @@
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TYPE_CHECKING, Any, Literal, Unpack
 
 import numpy as np
@@ -141,15 +141,19 @@ class Objective(Summarised):
         )
 
     @contextmanager
-    def _series(self, name: str, gradients: Callable[[], int]) -> Iterator[None]:
-        """Groups the gradients under a name, and tells the cluster how they end."""
+    def _series(self, name: str) -> Iterator[Callable[[int, bool, str], None]]:
+        """Groups the jobs under a name, and tells the cluster how they end. It gives a function for
+        a result's count of gradients, whether it has converged, and why it has ended."""
         self._native.set_series(name)
+        conclude = partial(self._native.conclude, self._cluster._client, name)
         try:
-            yield
+            yield lambda count, converged, reason: conclude(None, ((count, converged), reason))
         except Refused as refusal:
-            self._native.conclude(self._cluster._client, name, str(refusal), None)
+            conclude(str(refusal), None)
             raise
-        self._native.conclude(self._cluster._client, name, None, gradients())
+        except (InputError, RunError) as error:
+            conclude(None, (None, str(error)))
+            raise
 
     def _as_stored(self, name: str, field: NDArray[Any]) -> NDArray[Any]:
         label = self._homes[name].label
@@ -245,8 +249,8 @@ class Objective(Summarised):
             plain.set(name, field.ravel())
         plain.evaluate(self._cluster._client, self._watcher)
 
-    def _gauss_newton(self, values: Vector) -> Any:
-        return self._native.gauss_newton(self._free, values)
+    def _gauss_newton(self, values: Vector, *, is_in_series: bool = False) -> Any:
+        return self._native.gauss_newton(self._free, values, is_in_series)
 
     def _free_cells(self, name: str, mask: Any) -> NDArray[np.bool_]:
         dataset, input, _ = self._homes[name]

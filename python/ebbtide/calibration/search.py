@@ -89,14 +89,15 @@ def calibrate(
         identity = identify(objective, controls)
         book = Logbook(shelf, identity, options.get("fresh", False))
         series = options.get("series") or default_series(identity, is_gauss_newton)
-        stack.enter_context(objective._series(series, lambda: stats.gradients))
+        conclude = stack.enter_context(objective._series(series))
         answers = Answers(objective, book, stats, options)
         history: list[Iteration] = []
 
-        def tell_cluster() -> None:
+        def tell_cluster(is_result: bool = False) -> None:
             """Of the whole course, since another search may have had the series meanwhile."""
             points = [(n, x.misfit, x.prior, x.gradients) for n, x in enumerate(history)]
-            objective._native.reach(objective._cluster._client, series, points, stats.computed > 0)
+            is_fresh = is_result or stats.computed > 0
+            objective._native.reach(objective._cluster._client, series, points, is_fresh)
 
         def report(point: Any) -> Calibration:
             made_by = json.loads(answers.provenances[point.answer]) | {"series": series}
@@ -116,7 +117,8 @@ def calibrate(
                     callback(best)
             except StopIteration:
                 search.stop()
-        tell_cluster()
+        tell_cluster(is_result=iterations > 0)
+        conclude(stats.gradients, *point.end)
         return report(point)._ended(*point.end)
 
 

@@ -66,6 +66,7 @@ class Comm:
     """
 
     _blocking = True
+    _is_world = False
 
     def __init__(self, comm: Any) -> None:
         self._comm = comm

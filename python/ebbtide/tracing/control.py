@@ -25,6 +25,7 @@ from ebbtide.tracing.nest import class_pairs, leaves, outline, rebuild, strays
 from ebbtide.tracing.reach import Reach
 from ebbtide.tracing.request import body_of_its_own
 from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
+from ebbtide.tracing.sizes import measuring
 from ebbtide.tracing.stand_ins import handed_on, stand_ins
 from ebbtide.tracing.watched import watched
 
@@ -50,9 +51,9 @@ def time_loop(
 
     def body(flat: Any, n: Array) -> Any:
         *new, stop = trace_step(loop, step, until, [*flat, n], steps)
-        return new, stop
+        return measured(new), stop
 
-    steps = count_of(steps, "steps")
+    measured = measuring(steps := count_of(steps, "steps"), NOTES.get({}))
     last = _native.time_loop(steps, leaves(state), body)
     return loop.end(last, range(steps if until is None else min(steps, 1), steps + 1))
 

@@ -1,5 +1,6 @@
 """A rectangular grid, divided into one tile for each rank."""
 
+import json
 from collections.abc import Callable
 from typing import Any, Literal
 
@@ -16,6 +17,7 @@ from ebbtide.tracing.inputs import Input, native_input, part_of
 from ebbtide.tracing.looks import TRACING
 from ebbtide.tracing.nest import leaves
 from ebbtide.tracing.positions import note_plain, note_position
+from ebbtide.tracing.sizes import measuring
 
 Point = Literal["centre", "east", "north", "corner"]
 
@@ -56,6 +58,12 @@ class Grid:
         wraps = (periodic, periodic) if isinstance(periodic, bool) else periodic
         self._renews = exchange_every is not None
         self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, wet, exchange_every)
+        # By this, a failure's cell is found in the whole grid.
+        note = f"tiles of {(*self.shape, comm.size)}"
+        note += "" if wet is None else f" with land and a halo of {halo}"
+        if comm._is_world and comm.size > 1 and note not in NOTES.get():
+            tiles = [*map(self._grid.tile, range(comm.size))]
+            NOTES.get()[note] = json.dumps(tiles, separators=(",", ":"))
         #: This rank's rows and columns, as slices of a global field.
         self.tile = self.tile_of(comm.rank)
         self.tile_shape = tuple(cells.stop - cells.start for cells in self.tile)
@@ -112,8 +120,10 @@ class Grid:
         loop = LoopState(state, step)
 
         def body(flat: Any, n: Array) -> Any:
-            return trace_step(loop, step, None, [*flat, n], steps, may_branch=not self._renews)[:-1]
+            *new, _ = trace_step(loop, step, None, [*flat, n], steps, may_branch=not self._renews)
+            return measured(new)
 
+        measured = measuring(count_of(steps, "steps"), NOTES.get())
         last = self._grid.time_loop(count_of(steps, "steps"), leaves(state), body)
         return loop.end(last, range(steps, steps + 1), renews=self._renews)
 

@@ -1,6 +1,7 @@
 """Traces a model, and traces it again wherever one trace cannot show that it means what it would in
 plain Python."""
 
+import itertools
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -25,6 +26,7 @@ from ebbtide.tracing.looks import TRACING, WatchedDataset
 from ebbtide.tracing.open_orders import OpenOrders
 from ebbtide.tracing.positions import AXES_RISE, keep_positions, positions_of
 from ebbtide.tracing.reach import LARGE, LargeArrays
+from ebbtide.tracing.sizes import LOOPS
 from ebbtide.tracing.stand_ins import STAND_INS, StandIns, hiding_meanwhile
 
 
@@ -129,6 +131,8 @@ class Passes:
             LARGE.get().next_rank()
             STAND_INS.set(copies := StandIns(is_careful=is_careful))
             comm = Comm(native)
+            comm._is_world = True
+            LOOPS.set(itertools.count())
 
             def look() -> None:
                 self._has_parted = self._has_parted or copies.have_parted()

@@ -71,13 +71,13 @@ pub fn a_machine_that_has_crawled_gets_cells_again() {
         if (0.05..0.5).contains(&status.progress.fraction) && status.efforts.len() == MACHINES {
             let seat = status.nodes.iter().position(|node| machine_at(node) == victim);
             assert!((status.efforts.iter().map(|it| it.share).sum::<f64>() - 1.0).abs() < 1e-9);
-            efforts.push(status.efforts[seat.unwrap()]);
+            efforts.push(status.efforts[seat.unwrap()].clone());
         }
     };
     lab.run(|_, status| note(status));
     lab.slow_down(None);
     assert_eq!(lab.run(|_, status| note(status)).moves, 0);
-    let healed = efforts[efforts.len() - 1];
+    let healed = &efforts[efforts.len() - 1];
     assert!(efforts.iter().any(|it| it.share < 0.12));
     assert!(
         healed.share > 0.15 && healed.computing_s > 0.0 && healed.waiting_s > 0.0,

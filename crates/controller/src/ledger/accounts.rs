@@ -6,7 +6,8 @@ use super::{Boot, Edition, Job, Ledger, Member, Owners, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::tokens::{HEARD, Revoked};
 use ebbtide_protocol::{
-    Access, Allowance, Change, EVERYONE, Error, Result, Terms, Usage, Users, limits,
+    Access, Allowance, Change, EVERYONE, Ending, Error, Result, Terms, Usage, Users, Verdict,
+    limits,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,15 @@ pub struct Conclusion {
     pub at: Stamp,
     /// What stopped it, if it did not finish.
     pub refusal: Option<String>,
+    /// Earlier releases gave none.
+    pub verdict: Option<Verdict>,
+}
+
+impl Conclusion {
+    /// Whether it has a result.
+    pub fn is_finished(&self) -> bool {
+        self.refusal.is_none() && self.verdict.as_ref().is_none_or(|it| it.end != Ending::Failed)
+    }
 }
 
 /// The operator's decisions that every node must know of.
@@ -101,14 +111,16 @@ impl Ledger {
         series: String,
         refusal: Option<String>,
         gradients: Option<u64>,
+        verdict: Option<Verdict>,
     ) {
-        match self.account(user).courses.get_mut(&series).filter(|_| refusal.is_none()) {
+        let conclusion = Conclusion { at: self.stamp, refusal, verdict };
+        match self.account(user).courses.get_mut(&series).filter(|_| conclusion.is_finished()) {
             Some(course) if course.is_behind => return,
             Some(course) => course.end(gradients),
             None => {}
         }
-        let (at, all) = (self.stamp, &mut self.account(user).conclusions);
-        all.insert(series, Conclusion { at, refusal });
+        let all = &mut self.account(user).conclusions;
+        all.insert(series, conclusion);
         if all.len() > CONCLUSIONS_KEPT {
             let oldest = all.values().map(|conclusion| conclusion.at).min();
             all.retain(|_, conclusion| Some(conclusion.at) != oldest);
@@ -223,8 +235,8 @@ impl Ledger {
             Change::Share { with, access: None } => _ = self.account(asker).guests.remove(&with),
             Change::Remove { job, saved_by } => self.remove(asker, job, saved_by, None)?,
             Change::Reinstate { job } => self.reinstate(asker, job)?,
-            Change::Conclude { series, refusal, gradients } => {
-                self.conclude(asker, series, refusal, gradients)
+            Change::Conclude { series, refusal, gradients, verdict } => {
+                self.conclude(asker, series, refusal, gradients, verdict)
             }
             Change::Reach { series, iterates, fresh } => {
                 self.reach(asker, &series, &iterates, fresh)

@@ -212,6 +212,7 @@ pub enum Report {
     /// Its search has ended. Those are all, with the probes after its last iterate.
     Searched {
         gradients: u64,
+        verdict: Option<ebbtide_protocol::Verdict>,
     },
     /// Only in older logs, from when late messages needed another plan.
     Outgrown(Outgrowth),

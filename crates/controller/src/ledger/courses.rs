@@ -2,7 +2,7 @@
 //! these: some are only trials, and those that a logbook has answered never reach the cluster.
 
 use super::{Ledger, Stamp};
-use ebbtide_protocol::Iterate;
+use ebbtide_protocol::{Iterate, Verdict};
 use serde::{Deserialize, Serialize};
 
 const COURSES_KEPT: usize = 100;
@@ -16,6 +16,8 @@ pub struct Course {
     pub(super) changed: Stamp,
     /// All that its search asked for, once that has ended.
     gradients: Option<u64>,
+    /// That of a search in the cluster, until its result is saved.
+    pub(super) verdict: Option<Verdict>,
 }
 
 impl Course {
@@ -59,7 +61,7 @@ impl Ledger {
 
     pub(super) fn show_course(&mut self, user: &str, series: &str, course: Course, is_news: bool) {
         let (changed, account) = (self.stamp, self.account(user));
-        account.courses.insert(series.into(), Course { changed, ..course });
+        account.courses.insert(series.into(), Course { changed, verdict: None, ..course });
         if is_news {
             account.conclusions.remove(series);
         }

@@ -158,7 +158,10 @@ impl Ledger {
             }
             Report::Sized(bytes) => self.foresee(id, bytes),
             Report::Reached(iterate) => self.advance(id, iterate),
-            Report::Searched { gradients } => job.course.end(Some(gradients)),
+            Report::Searched { gradients, verdict } => {
+                job.course.end(Some(gradients));
+                job.course.verdict = verdict;
+            }
             Report::Shed => job.shed(1),
             Report::SetAside(groups) => job.set_aside(|it| groups.contains(&it.manifest.group)),
             Report::TakeUp(groups) => {

@@ -41,7 +41,7 @@ impl Ledger {
             if self.edition != Edition::First {
                 self.show_course(&owner, &series, search.course.clone(), true);
             }
-            self.conclude(&owner, series, None, None);
+            self.conclude(&owner, series, None, None, search.course.verdict.clone());
         }
     }
 

@@ -108,8 +108,8 @@ impl Lead {
                     result.add(self.node.host(), bytes)?;
                     continue;
                 }
-                Event::Errand(Errand::Save(misfit, gradients)) => {
-                    self.report(Report::Searched { gradients }).await;
+                Event::Errand(Errand::Save(misfit, gradients, verdict)) => {
+                    self.report(Report::Searched { gradients, verdict: Some(verdict) }).await;
                     break misfit;
                 }
                 _ => return Err(EpochError::out_of_turn()),

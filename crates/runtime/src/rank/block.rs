@@ -99,6 +99,7 @@ impl OnBlock {
         crate::profile::follow(&mut self.engine);
         counters.offline_steps.store(self.engine.offline_steps(), Relaxed);
         self.engine.count_when_done(&counters.work, self.engine.cost());
+        *counters.area.lock().unwrap() = self.engine.layout().own_area();
         self.engine.count_when_done(&counters.cells, self.engine.layout().cost() as u64);
     }
 

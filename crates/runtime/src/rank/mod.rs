@@ -84,6 +84,8 @@ pub struct Counters {
     pub work: Arc<AtomicU64>,
     /// Those that a block now computes for a step, with its margins.
     pub cells: Arc<AtomicU64>,
+    /// A block's own cells.
+    pub area: std::sync::Mutex<ebbtide_blocks::Area>,
     /// That of a block's other threads.
     pub helped_ns: Arc<AtomicU64>,
     pub pace: Arc<ebbtide_blocks::Pace>,

@@ -11,7 +11,7 @@ use super::{Calibration, Errand, Event, NodeLink, Order};
 use cluster::Cluster;
 use ebbtide_calibration::vector::add_up;
 use ebbtide_calibration::{End, Failure, Point, Request, Search, Step};
-use ebbtide_protocol::{CALIBRATION, Error, Iterate, Origin, Result, Saved, stored};
+use ebbtide_protocol::{CALIBRATION, Error, Iterate, Origin, Result, Saved, Verdict, stored};
 use ebbtide_runtime::{Outcome, Tensor};
 use ebbtide_store::CHUNK_BYTES;
 use model::{Free, Model, Tensors};
@@ -70,7 +70,8 @@ pub(super) fn run(
     let saved = Saved { job, origin, outcome, machines, recoveries, profile, reused, unloaded };
     let bytes = stored::encode(&saved);
     bytes.chunks(CHUNK_BYTES).for_each(|piece| link.send(&Event::Elements(bytes.slice_ref(piece))));
-    link.send(&Event::Errand(Errand::Save(best.misfit, log.origins.len() as u64)));
+    let verdict = Verdict::of_result(end.is_converged(), end.to_string());
+    link.send(&Event::Errand(Errand::Save(best.misfit, log.origins.len() as u64, verdict)));
     Ok(())
 }
 
