@@ -162,7 +162,6 @@ def test_a_job_is_followed_through_the_loss_of_the_leader(browser, desk):
         with link(cluster=cluster.folder) as url:
             browser.open(f"{url}#/jobs/{job.id}")
             browser.sees("The mark is the newest checkpoint")
-            browser.counts(".division span", len(job.status()["nodes"]))
             lost = cluster.leader()
             other = next(node for node in cluster.nodes.values() if node is not lost)
             with cluster.without(other, signal.SIGSTOP):
@@ -178,6 +177,20 @@ def test_a_job_is_followed_through_the_loss_of_the_leader(browser, desk):
             browser.sees(f"{lost.address}down", "tbody tr:first-child")
             browser.counts(".fleet .down", 1)
         browser.sees("does not answer", "#trouble")
+    finally:
+        cluster.down()
+
+
+def test_a_jobs_blocks_are_drawn_as_a_map(browser, desk):
+    cluster = Cluster(desk.folder / "cluster", 2)
+    try:
+        job = cluster.submit(desk.save(endless()), ranks=2, machines=2, **FRUGAL)
+        with link(cluster=cluster.folder) as url:
+            browser.open(f"{url}#/jobs/{job.id}")
+            parts = """return [...document.querySelectorAll('.division span')]
+                .map(x => parseFloat(x.style.width) * parseFloat(x.style.height) / 1e4)"""
+            eventually(lambda: abs(sum(browser.run(parts)) - 1) < 1e-3, "blocks that cover the map")
+            assert (browser.fits_a_phone(), browser.complaints()) == (True, [])
     finally:
         cluster.down()
 

@@ -289,3 +289,12 @@ def test_tracing_an_npz_loads_no_masked_arrays(tmp_path):
     code = "import sys, ebbtide; ebbtide.trace('coastal', sys.argv[1]); print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", code, tmp_path / "in.npz"], text=True)
     assert "numpy.ma" not in loaded.split()
+
+
+def test_a_loop_that_stops_early_has_its_own_steps_in_the_status(cluster):
+    def halving(comm, inputs):
+        last = eb.time_loop(lambda x, n: x / 2, inputs["x"][...], 1000, until=lambda x: x < 1)
+        eb.add_misfit(last)
+
+    job = eb.submit(halving, {"x": 100.0}, wrt="x", interpret=True, cluster=cluster)
+    assert job.wait(progress=False).steps == 7

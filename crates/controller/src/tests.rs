@@ -1,5 +1,6 @@
 //! The ledger and placement by themselves. `tests/simulation` runs them in whole clusters.
 
+mod efforts;
 mod express;
 mod fairness;
 mod forecasts;
