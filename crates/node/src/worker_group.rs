@@ -103,6 +103,7 @@ pub struct SeatStatus {
     /// These two are as in a [`Pulse`].
     pub work: u64,
     pub cells: u64,
+    #[serde(default)]
     pub areas: Vec<[i32; 4]>,
     pub sent_bytes: u64,
     /// The longest that any of its workers has been kept from running.

@@ -365,7 +365,9 @@ pub enum Errand {
     Note(Iterate),
     Keep,
     /// With the misfit, and the number of gradients that were asked for.
-    Save(f64, u64, crate::Verdict),
+    Save(f64, u64),
+    /// It comes before `Save`.
+    Judge(crate::Verdict),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

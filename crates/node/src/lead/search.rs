@@ -84,6 +84,7 @@ impl Lead {
         let order = Order::Search(Calibration { job, spec, blobs, state, recoveries }.into());
         let (mut worker, mut result) = (self.node.start_worker(order)?, Spool::default());
         self.tell(|status| status.stage = Stage::Running);
+        let mut verdict = None;
         let misfit = loop {
             let answer = match self.unless_overdue(worker.answer()).await? {
                 Event::Errand(Errand::Read(blob, chunks)) => {
@@ -108,8 +109,12 @@ impl Lead {
                     result.add(self.node.host(), bytes)?;
                     continue;
                 }
-                Event::Errand(Errand::Save(misfit, gradients, verdict)) => {
-                    self.report(Report::Searched { gradients, verdict: Some(verdict) }).await;
+                Event::Errand(Errand::Judge(given)) => {
+                    verdict = Some(given);
+                    continue;
+                }
+                Event::Errand(Errand::Save(misfit, gradients)) => {
+                    self.report(Report::Searched { gradients, verdict }).await;
                     break misfit;
                 }
                 _ => return Err(EpochError::out_of_turn()),

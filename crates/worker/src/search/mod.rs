@@ -71,7 +71,8 @@ pub(super) fn run(
     let bytes = stored::encode(&saved);
     bytes.chunks(CHUNK_BYTES).for_each(|piece| link.send(&Event::Elements(bytes.slice_ref(piece))));
     let verdict = Verdict::of_result(end.is_converged(), end.to_string());
-    link.send(&Event::Errand(Errand::Save(best.misfit, log.origins.len() as u64, verdict)));
+    link.send(&Event::Errand(Errand::Judge(verdict)));
+    link.send(&Event::Errand(Errand::Save(best.misfit, log.origins.len() as u64)));
     Ok(())
 }
 
