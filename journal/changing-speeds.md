@@ -26,8 +26,14 @@ I replayed those records under other rules, with free moves and cells that divid
 | With a short memory | 1.385 | 1.318 | 1.295 | 1.290 | 1.311 |
 | With the whole pass remembered | 1.385 | 1.330 | 1.312 | 1.310 | 1.332 |
 
-So the balancer now drops 0.4 of each lead or lag where the reverse pass will retrace its cuts. It drops a tenth of a pace at most, and nothing if most machines are alike, since one that is half as quick as
-the rest will stay so. That gains under 2% in this replay, and was not timed by itself.
+I first dropped 0.4 of each lead and each lag. A whole job on slower and less even hosts then had a busiest machine at 1.5 times the mean all through the reverse pass, for three reasons.
+
+- **Lags were not believed.** Three machines were 1.4 times as slow as the rest in both passes. A lag that passes wastes a part of one machine, but one that lasts holds all up. Replayed, dropping 0.6 of each lead and
+  none of a lag gives 1.290, against 1.298 for dropping 0.4 of both.
+- **A spared machine's pace was forgotten.** Those three were robbed now and then, and came back each time with a usual share.
+- **Up to nine machines were spared,** for thefts of 10 to 25%. That shortens the first pass, but the reverse pass, which is more than twice as long, then retraced cuts that left them idle.
+
+So where cuts will be retraced, leads count for 0.4, lags in full, and thefts for 0.3. A spared machine keeps its pace, unless it crawled. A lead is not cut if most machines are alike, and never by more than a fifth.
 
 Free moves in reverse would bring that pass from 1.35 to about 1.19. But moves there are not free. In one job with sliding cuts a reversed step took about 3.3 ms on the log, and 5.2 ms in the 15 s for which
 it had left the log to spare machines that lost 15 to 30%. That job took 12 + 32 s, and the next one, with fixed cuts, 13 + 24. So a stall in reverse now counts for 0.2 of one in the first pass, where it counted for half.

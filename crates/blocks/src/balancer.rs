@@ -33,9 +33,11 @@ const HARMLESS_THEFT: f64 = 0.07;
 const REVERSE_STALLS: f64 = 0.2;
 /// The work after which a theft that has ended counts for little.
 const THEFT_MEMORY_S: f64 = 5.0;
-/// The part of a machine's lead or lag in the first pass that is gone in reverse, and the most of it.
-const PASSING: f64 = 0.4;
-const MOST_PASSING: f64 = 0.1;
+/// The part of a machine's lead in the first pass that is gone in reverse, and the most of it.
+const PASSING: f64 = 0.6;
+const MOST_PASSING: f64 = 0.2;
+/// The first pass's part of the work that its cuts divide, if they are retraced.
+const FIRST_PASS: f64 = 0.3;
 
 /// What a block has done in the loops of one round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -70,20 +72,20 @@ struct Weather {
 impl Weather {
     /// What a batch waits for these blocks. Their stalls partly overlap.
     fn stall_s(&self, blocks: impl Iterator<Item = usize>) -> f64 {
-        let harm = |block: usize| (self.thefts[block] - HARMLESS_THEFT).max(0.0);
-        STALL_S * blocks.map(|block| harm(block).powi(2)).sum::<f64>().sqrt()
+        STALL_S * blocks.map(|block| harm(self.thefts[block]).powi(2)).sum::<f64>().sqrt()
     }
 
-    /// For cuts that serve both passes. Differences that are common among the machines are partly
-    /// their hosts' load, which will have changed by then.
+    /// For cuts that serve both passes. Thefts will have ended by then, and so will a part of the
+    /// leads that are common among the machines. A lag is believed, since one that lasts holds all up.
     fn foreseen(mut self) -> Self {
         let usual = median(&self.paces);
         let lag = |pace: f64| (pace / usual).ln();
         let spread = median(&Vec::from_iter(self.paces.iter().map(|&pace| lag(pace).abs())));
         let most = MOST_PASSING.min(2.0 * spread);
         for pace in &mut self.paces {
-            *pace /= (PASSING * lag(*pace)).min(most).max(-most).exp();
+            *pace /= (PASSING * lag(*pace)).min(0.0).max(-most).exp();
         }
+        self.thefts.iter_mut().for_each(|it| *it -= (1.0 - FIRST_PASS) * harm(*it));
         self
     }
 }
@@ -91,6 +93,8 @@ impl Weather {
 pub struct Balancer {
     slider: Slider,
     lasting: Weather,
+    /// By block, when it last had cells.
+    has_crawled: Vec<bool>,
     looks: f64,
     /// By block, since the last look.
     window: Vec<Effort>,
@@ -106,7 +110,8 @@ impl Balancer {
         let lasting = Weather { paces: vec![1.0; blocks], thefts: vec![0.0; blocks] };
         let (looks, candidate, saved_s, named) = Default::default();
         let window = vec![Effort::default(); blocks];
-        Self { slider, lasting, looks, window, candidate, saved_s, named }
+        let has_crawled = vec![false; blocks];
+        Self { slider, lasting, has_crawled, looks, window, candidate, saved_s, named }
     }
 
     /// Takes all blocks' efforts in one round.
@@ -201,8 +206,8 @@ impl Balancer {
         std::iter::successors(Some(most), fewer).find_map(sparing)
     }
 
-    /// Ends the window, and gives what it showed. A block that had no cells is taken for a usual one,
-    /// so that it is tried again in the end.
+    /// Ends the window, and gives what it showed. A block that had no cells keeps its pace. If that was a
+    /// crawl, it is taken for a usual one, so that it is tried again.
     fn look(&mut self, busiest_s: f64) -> Weather {
         let window = Vec::from_iter(self.window.iter_mut().map(std::mem::take));
         let Weather { paces, thefts } = &mut self.lasting;
@@ -215,16 +220,22 @@ impl Balancer {
         let usual = median(paces);
         self.looks += 1.0;
         let weight = (busiest_s / MEMORY_S).min(1.0 / MEMORY_LOOKS).max(1.0 / self.looks);
-        let update = |(effort, pace): (&Effort, &mut f64)| {
+        let update = |((effort, pace), has_crawled): ((&Effort, &mut f64), &mut bool)| {
             let before = *pace;
-            *pace += weight * (shown(effort).unwrap_or(usual) - before);
+            *has_crawled = before > CRAWLING * usual || *has_crawled && shown(effort).is_none();
+            let supposed = if *has_crawled { usual } else { before };
+            *pace += weight * (shown(effort).unwrap_or(supposed) - before);
             shown(effort).unwrap_or(before)
         };
-        let paces = window.iter().zip(paces).map(update).collect();
+        let paces = window.iter().zip(paces).zip(&mut self.has_crawled).map(update).collect();
         let fading = (-busiest_s / THEFT_MEMORY_S).exp();
         thefts.iter_mut().zip(&window).for_each(|(it, now)| *it = now.theft.max(*it * fading));
         Weather { paces, thefts: window.iter().map(|it| it.theft).collect() }
     }
+}
+
+fn harm(theft: f64) -> f64 {
+    (theft - HARMLESS_THEFT).max(0.0)
 }
 
 fn median(all: &[f64]) -> f64 {

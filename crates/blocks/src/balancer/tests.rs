@@ -111,13 +111,13 @@ fn machines_that_are_robbed_get_no_cells_though_they_seem_quick() {
 }
 
 #[test]
-fn only_common_differences_are_taken_to_pass() {
+fn only_common_leads_are_taken_to_pass() {
     let foreseen = |paces: &[f64]| {
         let all = Weather { paces: paces.to_vec(), thefts: Vec::new() }.foreseen().paces;
         Vec::from_iter(all.iter().map(|pace| (100.0 * pace).round() as u32))
     };
     assert_eq!(foreseen(&[1.0, 1.0, 2.0, 1.0]), [100, 100, 200, 100]);
-    assert_eq!(foreseen(&[0.8, 0.9, 1.0, 1.1, 3.0]), [87, 94, 100, 106, 271]);
+    assert_eq!(foreseen(&[0.8, 0.9, 1.0, 1.1, 3.0]), [91, 96, 100, 110, 300]);
 }
 
 #[test]
@@ -140,4 +140,13 @@ fn the_log_is_left_only_for_a_heavy_robbery() {
         })
     };
     assert_eq!([0.3, 0.6].map(leaves), [false, true]);
+}
+
+#[test]
+fn a_slow_machine_that_was_spared_comes_back_with_a_small_share() {
+    let slow = |block, _| if block % 11 == 0 { 1.4 } else { 1.0 };
+    let passing =
+        |block, round| if block % 11 == 0 && (10..30).contains(&round) { 0.4 } else { 0.0 };
+    let (moves, division, excess) = run_robbed(false, slow, passing);
+    assert!(!division.own(11).is_empty() && moves <= 3 && excess < 1.1, "{moves}, {excess}");
 }
