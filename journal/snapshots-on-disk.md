@@ -73,7 +73,7 @@ These changes followed. None has been timed.
 
 - Stretches store [every second state](every-second-state.md), and so are twice as long. They are now whole reversed batches long, but need not be whole forward ones.
 - Only the groups that are right go to disk. By their areas that is a fifth less.
-- Each band of 256 KiB is a job. Those jobs follow one another, as the log's do, and in the first pass both come after all lanes. In reverse they go by age, since no thread may be idle there.
+- Each band of 256 KiB is a job. Those jobs follow one another, as the log's do, and go by their age. At first they came after all lanes of the first pass, and [then set its pace](beyond-a-lone-box.md).
 - A forward step takes a buffer that is being written only if memory has no other.
 
 ## The caller's waits

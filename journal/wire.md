@@ -81,7 +81,7 @@ of bytes an element for their 3-D fields, with the best orders for each 8 x 16 c
 | Predicted from the layers above, and | Forward | Reverse |
 |---|---|---|
 | 8 pasts, as before | 2.8 | 4.8 |
-| The whole border before it, with no past | 2.7 | 4.5 |
+| The whole border before it, with no past | 2.7 | 4.6 |
 | That, and 2 pasts | 2.1 | 4.5 |
 | That, and 4 pasts | 1.95 | 4.5 |
 | That, and 8 pasts | 1.9 | 4.5 |
