@@ -1,4 +1,4 @@
-//! Times the generated stages of a block's steps on rows that stay in the cache.
+//! Times the generated stages of a block's steps on rings as large as a sweep's.
 //!
 //! ```text
 //! cargo run --release --example stages build model.program new.stages [avx2]
@@ -17,7 +17,9 @@ use std::collections::HashMap;
 use std::error::Error;
 use std::time::Instant;
 
-const GROUPS: usize = 14;
+const GROUPS: usize = 12;
+/// Each has rings of its own, as in a sweep. Together they overflow the second-level cache.
+const STEPS: usize = 3;
 const ROUNDS: usize = 400;
 /// The rows that are timed together, after as many that fill the cache.
 const ROWS: usize = 8;
@@ -144,7 +146,9 @@ impl Walk {
                 *time += if turn < ROWS { 0.0 } else { (before - began).as_nanos() as f64 };
             }
         }
-        times.iter().map(|time| time / (ROWS * GROUPS) as f64).collect()
+        let each = times.len() / STEPS;
+        let total = |stage: usize| times[stage..].iter().step_by(each).sum::<f64>();
+        (0..each).map(|stage| total(stage) / (STEPS * ROWS * GROUPS) as f64).collect()
     }
 }
 
@@ -172,7 +176,8 @@ fn time(paths: &[&str]) -> Result<(), Box<dyn Error>> {
             // Rings get new memory each time, since the placing of their pages can cost a tenth.
             let mut run = |(library, calls): &(Library, [Vec<Call>; 2])| {
                 let (mut walk, backlog) = (Walk::default(), (&raw mut backlog).cast());
-                calls[step].iter().for_each(|call| walk.add(library, call, backlog));
+                let all = (0..STEPS).flat_map(|_| &calls[step]);
+                all.for_each(|call| walk.add(library, call, backlog));
                 walk.run()
             };
             // The first on a new core is slower.

@@ -58,6 +58,11 @@ pub fn gait(stage: &Stage) -> Gait {
     best_gait(&stage.column, &stage.passes)
 }
 
+/// What so many vectors abreast lose, because their lines do not fit the first-level cache.
+pub fn crowding(stage: &Stage, abreast: usize) -> f64 {
+    Work::of(&stage.column, &stage.passes).crowding(abreast)
+}
+
 /// Those of the stage that has this column.
 pub fn column_cycles(column: &Column) -> f64 {
     best_gait(column, &Passes::of(column, super::Storage::Rows)).cycles
@@ -219,11 +224,15 @@ impl Work {
         }
     }
 
+    fn crowding(&self, abreast: usize) -> f64 {
+        CROWDING * (self.lines * abreast).saturating_sub(NEAR_LINES) as f64
+    }
+
     fn gait(&self, abreast: usize) -> Gait {
         let each = self.loops.iter().map(|each| [each.cycles(abreast), each.cycles(1)]);
         let together = each.clone().map(|[together, apart]| together < apart).collect();
         let loops: f64 = each.map(|[together, apart]| together.min(apart)).sum();
-        let crowding = CROWDING * (self.lines * abreast).saturating_sub(NEAR_LINES) as f64;
+        let crowding = self.crowding(abreast);
         let cycles = self.cycles + loops + (self.awaited + crowding) / abreast as f64;
         Gait { abreast, together, cycles: cycles * (1.0 + ROW_END * (abreast - 1) as f64) }
     }

@@ -8,7 +8,7 @@ mod work;
 
 use super::anneal::Random;
 use super::column::Action;
-use super::cycles::{AWAITED, Gait, ROW_END};
+use super::cycles::{AWAITED, Gait, ROW_END, crowding};
 use super::passes::{Passes, Users};
 use super::stages::Stage;
 use crate::graph::Graph;
@@ -43,7 +43,8 @@ pub fn split(graph: &Graph, stage: &Stage) -> (Stage, Gait) {
     let awaited = awaited.count() as f64 * AWAITED;
     let plan = |abreast: usize| {
         let each = Vec::from_iter(works.iter().map(|work| search(work, abreast)));
-        let cycles = each.iter().map(|found| found.0).sum::<f64>() + awaited / abreast as f64;
+        let cycles = each.iter().map(|found| found.0).sum::<f64>()
+            + (awaited + crowding(stage, abreast)) / abreast as f64;
         (cycles * (1.0 + ROW_END * (abreast - 1) as f64), abreast, each)
     };
     let (alone, paired) = rayon::join(|| plan(1), || plan(2));
