@@ -63,7 +63,7 @@ pub enum Pass {
     Lag,
     /// Removes operations that change no bit.
     Simplify,
-    /// Orders the sums of a block's reverse step as a walk down the rows meets their terms.
+    /// Factors the sums of a block's reverse step, and orders them as a walk down the rows meets their terms.
     Regroup,
     /// Makes multiply-adds of the products that a block's reverse step adds to its cotangents.
     Contract,
