@@ -25,7 +25,7 @@ copies of snapshots on partners. Weather changes a job by a tenth or more, so co
 idle. They now go by their age, and [their pages are cheap](fresh-pages.md). On one machine's profile, clearing pages fell from 11.5% of the cores to 0.2%.
 
 **That hid the wait which a plain forward run has too, so the first pass has gained little.** A batch takes as long as a row needs to pass through its four sweeps, and then one crossing. That was 19 + 12 ms in the plain run, and
-20 + 17 ms afterwards, for 21 ms of work. The median crossing takes under 4 ms, but the path picks the latest of about thirty patches. A machine has no job to run for 24% of the time, and all its threads are taken for 30%.
+20 + 17 ms afterwards, for 23 ms of work. The median crossing takes under 4 ms, but the path picks the latest of about thirty patches. A machine has no job to run for 24% of the time, and all its threads are taken for 30%.
 
 **The wire's tail is the hosts' doing.** The 90th percentile of a crossing was 9.0 ms if its sender had sent under 60 KB of halos in the last 4 ms, and 10.7 ms after over 500 KB. In the first sitting those were 5.9 and 10.1. I had expected
 [fewer bytes](wire.md#runs-along-the-border) to shorten it, and have not shown that. A batch's halos fell from 1.65 MB to 1.28, but by my count copies of snapshots then added about 0.9.
@@ -42,8 +42,8 @@ and its weather is mild. Each figure is one run, in ms a step, and like runs may
 
 | | First pass | Reverse |
 |---|---|---|
-| Two strips, as before | 1.20 | 3.06 |
-| **More strips in a box with few rows** | **1.20** | 2.97 |
+| **Two strips, as before** | **1.20** | **3.06** |
+| More strips in a box with few rows | 1.20 | 2.97 |
 | Half as many again | 1.24 | 3.04 |
 | A grain of 4 rows while a thread is idle | 1.10 | 2.97 |
 | That, with the newest batch first | 1.35 | 3.18 |
@@ -52,8 +52,25 @@ and its weather is mild. Each figure is one run, in ms a step, and like runs may
 | Links with no tail and no limit | 1.05 | 2.94 |
 | The second row, with shares that do not follow the work | 1.31 | 3.80 |
 
-In the plain run's trace the path lay on boxes of about 110 x 270 cells, whose two wide lanes took longest for a row. Such boxes now get three or four strips in the first pass. On real machines that took no more of the
-processor there, but about 3% more in the adjoint, which therefore keeps two. **I have not shown that it gains.** The small grain is not in the product, since a fixed one gained nothing on real machines.
+All rows below the second have its strips. In the plain run's trace the path lay on boxes of about 110 x 270 cells, whose two wide lanes took longest for a row. So I gave such boxes three or four strips, in the commit
+"Write by age in the first pass too, and cut short blocks into more strips", and the second sitting had them. They took about 3% more of the processor in the adjoint, and a row passed through a batch no sooner. **They are out again.**
+The small grain is not in the product either, since a fixed one gained nothing on real machines.
+
+A late patch stops its strip's first sweep, and within a few rows all other lanes. So the model also let the interior run ahead, in tiles that shrink with each sweep and wait for no patch, inside a narrow rim.
+These are first passes. The harsh links freeze as those of the replay do, and their like runs differ by a tenth.
+
+| | Mild links | Harsh links |
+|---|---|---|
+| **Two strips** | **1.19** | **1.80, 1.84** |
+| More strips in a box with few rows | 1.20 | 2.03, 1.92 |
+| That, and the small grain | 1.17 | 1.72 |
+| A rim | 1.15 | 1.80 |
+| A rim that goes before the interior | 1.14 | 1.73 |
+| Two strips, and batches of 8 steps | | 2.70 |
+| Of 24 | | 1.69 |
+| Of 32 | | 1.66 |
+
+**A rim gains about 4%,** since it hides only a freeze that is shorter than a batch, and among 31 machines the longer ones set the pace. It was not built. Longer batches gain 8% on harsh links, but their margins would be repeated in reverse.
 
 ## Margins
 
@@ -66,11 +83,10 @@ These were only counted, for a box of 181 x 181. Each value is already trimmed t
 | The first pass fetches the adjoint's 8 cells, and does not compute them | 15% of its kernels | Half as many bytes again, and their packing, in the pass that waits for the wire |
 | The adjoint fetches them | That, and more of the repeats | Several times the reverse pass's traffic |
 
-None was built. Packing and the log took 28% of the first pass's processor time, so the work went there.
+None was built. Borders, the log and snapshots took 28% of the first pass's processor time, so the work went there.
 
 ## What is next
 
-1. **Let the interior run ahead.** Now a late patch stops its strip's first sweep, and within a few rows all other lanes. If the inner tiles shrank with each sweep they would wait for no patch, and narrow outer ones would
-   pass a row on in a third of the time. A [rim](where-blocks-wait.md) cost a tenth more work before lanes, but the first pass has a third of its time to spare.
-2. Compare the small grain and the strips on real machines, by changing them every second within one job.
+1. Give the first pass batches of 24 steps, and let its repeats read narrower rings. Neither pays by itself. A plain forward run could have them now, since it leaves 8 cells of its halo unused.
+2. Compare the small grain on real machines, by changing it every second within one job.
 3. Copies of snapshots are about two fifths of the first pass's traffic.

@@ -7,10 +7,6 @@ use ebbtide_kernels::rows::GROUP;
 
 /// Of a strip that is cut only to shorten a wait.
 const LEAST_GROUPS: usize = 9;
-/// A row takes about as long to pass through a batch as a lane takes for a third of so many. The next
-/// batch waits for that and for a crossing, so a block with fewer rows needs quicker lanes. The reverse
-/// pass waits for work instead: see `journal/beyond-a-lone-box.md`.
-const AMPLE_ROWS: usize = 220;
 
 pub struct Cutter<'a> {
     layout: &'a Layout,
@@ -33,18 +29,14 @@ impl<'a> Cutter<'a> {
     }
 
     /// About one for each task, with the shape that wastes least.
-    pub fn tiles(&self, is_first_pass: bool) -> Vec<Tile> {
+    pub fn tiles(&self) -> Vec<Tile> {
         let Self { prices: Prices { overlap, row_waste, widest, .. }, tasks, .. } = *self;
         let water = self.water(&Area::whole(self.layout.shape));
         let Tile { y, x } = self.water(&water.meet(self.wanted)).tile();
         let balanced = (tasks * x.len() * overlap) as f64 / (2 * y.len().max(1) * row_waste) as f64;
         // A row comes through two strips in half the time, and the neighbours wait for that.
-        let rows = y.len().max(1);
-        let width = self.work(&water) / rows;
-        let more = (tasks.min(2) * AMPLE_ROWS + rows / 2) / rows;
-        let more = if is_first_pass && tasks > 1 { more.min(width / LEAST_GROUPS) } else { 0 };
         let least = (x.len() / LEAST_GROUPS).min(2);
-        let abreast = (balanced.sqrt().round() as usize).max(least).min(tasks).max(more);
+        let abreast = (balanced.sqrt().round() as usize).max(least).min(tasks);
         let abreast = abreast.max(x.len().div_ceil(widest)).clamp(1, x.len().max(1));
         let counts = Vec::from_iter((0..abreast).map(|nth| ((tasks + nth) / abreast).max(1)));
         let group = |x: i32| Area { columns: x..x + GROUP as i32, ..water.clone() };

@@ -197,9 +197,7 @@ impl Block {
     fn tiling(&self, plan: &SweepPlan, wanted: &Area, lanes: usize) -> Tiling {
         let Self { layout, threads, tuning, team, .. } = self;
         let tiles = match team {
-            Some(_) => {
-                Cutter::new((layout, wanted), &plan.usual, lanes, tuning).tiles(!self.has_turned)
-            }
+            Some(_) => Cutter::new((layout, wanted), &plan.usual, lanes, tuning).tiles(),
             None => tiling::tiles(layout, tiling::extents(layout, &plan.usual, lanes, tuning)),
         };
         let room_bytes = threads.ring_room();
