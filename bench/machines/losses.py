@@ -1,6 +1,6 @@
 """Measures what losing a machine adds to a gradient's wait.
 
-    losses.py [--losses N [--apart] | --every SECONDS] [--machines N] [--cluster FILE] -- JOB ...
+    losses.py [--losses N [--apart] | --every SECONDS] [--notice] [--cluster FILE] -- JOB ...
 
 The job runs unbroken, and then again while machines are lost at even intervals. Without
 `--cluster`, they are nodes on this machine: a victim goes silent, and comes back with an empty
@@ -9,7 +9,8 @@ costs it the most, so `--apart` gives each loss a run of its own, which ends wit
 
 A loss *stalls* the job while it is detected, while the next epoch starts, and while the lost steps
 are done again. It *adds* the growth of the job's lag behind the unbroken run, from that loss to the
-next. The difference is the later *rebuilding* of snapshots. Only the standard library is needed.
+next. The difference is the later *rebuilding* of snapshots. The nodes' logs also tell when
+each phase of a start had ended on all of them. Only the standard library is needed.
 """
 
 import argparse
@@ -90,7 +91,8 @@ class LocalMachines:
         if is_due and not self.lost and status["stage"] in ("forward", "reverse"):
             self.lost = status["nodes"][self.losses % len(status["nodes"])], status["recoveries"]
             self.losses, self.last_s = self.losses + 1, status["time"]
-            self.local.signal(self.lost[0], signal.SIGSTOP)
+            is_told = self.local.given.notice
+            self.local.signal(self.lost[0], signal.SIGTERM if is_told else signal.SIGSTOP)
 
     def once(self, fraction: float) -> Callable[[dict[str, Any]], None]:
         """A watch for a run with one loss."""
@@ -118,7 +120,8 @@ def costs(unbroken: Trace, broken: Trace) -> list[dict[str, Any]]:
     def cost(was: Any, rest: Trace, moment: float, added: float) -> dict[str, Any]:
         later = [status for status in rest if status["recoveries"] > was["recoveries"]]
         resumed = next(status["time"] for status in later if status["stage"] in RUNNING)
-        passed = reached(later, min(was["place"] + 1, ends[-1][0]))
+        # Reports lag, so the checkpoint may lie beyond the last step that was shown.
+        passed = max(resumed, reached(later, min(was["place"] + 1, ends[-1][0])))
         seconds = {
             "at": moment,
             "detecting": later[0]["time"] - moment,
@@ -132,6 +135,18 @@ def costs(unbroken: Trace, broken: Trace) -> list[dict[str, Any]]:
 
     each = zip(last_seen, since, ends, pairwise(lags), strict=False)
     return [cost(was, rest, end[1], after - before) for was, rest, end, (before, after) in each]
+
+
+def show_phases(log: Path) -> None:
+    epochs = dict[int, dict[str, float]]()
+    for event in (json.loads(it) for it in log.read_text().splitlines() if '"resumed"' in it):
+        ends = epochs.setdefault(event["epoch"], {})
+        for phase, end_s in map(str.split, event["phases"].split(", ")):
+            ends[phase] = max(float(end_s), ends.get(phase, 0.0))
+    for ends in epochs.values():
+        print(
+            ", ".join(f"{phase} {ends[phase]:.2f}" for phase in sorted(ends, key=ends.__getitem__))
+        )
 
 
 def report(unbroken: Trace, broken: list[Trace], wanted: int) -> None:
@@ -162,6 +177,7 @@ def main() -> None:
     add("--machines", type=int, default=4, help="those that hold ranks")
     add("--spares", type=int, default=0, help="local nodes besides those")
     add("--every", type=float, help="the seconds between losses, instead of their number")
+    add("--notice", action="store_true", help="local victims get SIGTERM, and do not go silent")
     add("--cluster", type=Path, help="real machines, which have compiled the job before")
     add("--json", type=Path, help="where to save both runs' statuses")
     given = parser.parse_args()
@@ -179,6 +195,7 @@ def main() -> None:
             machines = LocalMachines(local)
             each = (machines.once((loss + 0.5) / given.losses) for loss in range(given.losses))
             broken = [bench.run(options, it) for it in (each if given.apart else [machines.watch])]
+            show_phases(local.folder / "log")
     if given.json:
         given.json.write_text(json.dumps({"unbroken": unbroken, "broken": broken}))
     report(unbroken, broken, 1 if given.every else given.losses)

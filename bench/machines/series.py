@@ -55,6 +55,7 @@ def main() -> None:
     add("--losses", type=int, default=2)
     add("--machines", type=int, default=4, help="those that hold ranks")
     add("--cluster", type=Path, help="real machines")
+    parser.set_defaults(notice=False)
     given = parser.parse_args()
     if given.cluster:
         return measure(Bench(given, given.cluster), given, None)

@@ -85,8 +85,10 @@ impl Lead {
         let asked =
             Duration::from_secs(self.allocation.spec.layout.checkpoint_interval_s.unwrap_or(0));
         let is_fault = |cause: &Cause| !matches!(cause, Cause::Moved | Cause::Redealt);
-        let fault = self.allocation.causes.iter().any(is_fault).then_some(self.born);
         let are_blocks = ready.planned.dealer.is_none();
+        // Blocks that have kept their snapshots have lost so little that one fault changes nothing.
+        let is_wary = !ready.is_inherited || self.expects_faults();
+        let fault = (is_wary && self.allocation.causes.iter().any(is_fault)).then_some(self.born);
         let pacing = Pacing::new(ready.planned.anchors, fault);
         let (mut fixed, mut pacing) = (None, pacing.on_blocks(are_blocks && self.has_own_disks()));
         // Where the last checkpoint lies, if the job can go on from it, and where the job was at a notice.

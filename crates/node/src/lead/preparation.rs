@@ -32,6 +32,8 @@ pub struct PreparedJob {
     pub kernels: BTreeMap<Vectors, Bytes>,
     pub planned: Arc<Planned>,
     pub laps: Laps,
+    /// Whether the plan is that of an earlier epoch.
+    pub is_inherited: bool,
 }
 
 impl PreparedJob {
@@ -100,7 +102,7 @@ impl Lead {
             self.recall_speeds().await?;
             self.worker_group.stopwatch.note("inherited");
             lap("fetching the compiled job");
-            return Ok(PreparedJob { compiled, kernels, planned, laps });
+            return Ok(PreparedJob { compiled, kernels, planned, laps, is_inherited: true });
         }
         let ((mut compiled, mut keeping), earlier, is_careful, ()) = futures::try_join!(
             entries.compiled(),
@@ -132,8 +134,13 @@ impl Lead {
         let (planned, kernels) = futures::try_join!(planned, kernels.map(Ok))?;
         let kernels = Result::<_, EpochError>::map(kernels, BTreeMap::from_iter)?;
         lap("compiling");
-        let ready =
-            PreparedJob { compiled: compiled.into(), kernels, planned: planned.into(), laps };
+        let ready = PreparedJob {
+            compiled: compiled.into(),
+            kernels,
+            planned: planned.into(),
+            laps,
+            is_inherited: false,
+        };
         self.retain(&ready);
         Ok(ready)
     }

@@ -1,0 +1,82 @@
+# From a loss to the next step
+
+## The problem
+
+On 32 real machines a destroyed one was missed after 1.7 s. The new epoch's first steps ended 9 s after the loss, and up to 5 s of steps were then done again. The controllers' leader took 4 to 5.5 s
+to be missed. The aims for all of it are 5 s in the median and 8 at worst, and under 1 s for a notice or a join. [What the survivors keep](survivors.md) decides the pace afterwards. This page is about
+the standstill and the steps that are redone.
+
+## How it was measured
+
+Each node logs `resumed` with the time at which every phase ended, and the lead logs `checkpoint_taken`. `bench/machines/losses.py` prints the slowest node's phases. The last three phases are seen in
+the workers' pulses, and so are up to 0.3 s late. Local nodes had one thread each, behind relays of 0.5 ms and 400 MB/s, on a host with a load of 30 to 60. Each figure is one run, and every run
+that ended had its unbroken checksum.
+
+## Where the time went
+
+The first measurement had only the inherited plan. It had four blocks of the main job's size, and a spare.
+
+| Seconds | Missed | Workers told to run | Checkpoint read | First new step | Back where it was, since the loss |
+|---|---|---|---|---|---|
+| In the first pass | 1.55 | 0.08 | 0.23 | 0.83 | 3.0 |
+| In reverse, the lead | 1.54 | 0.16 | 0.48 | 2.69 | 9.1 |
+
+**I had expected a new process, its kernels and its connections to matter, and they do not.** A worker listens after 0.03 to 0.08 s, and asks for its first piece 0.02 to 0.05 s after it is told to run.
+The time went to the sweep from an anchor, which the survivors' snapshots now spare, and to redoing.
+
+**Checkpoints in reverse were far apart because of the queue, and not of their bytes.** One of 9 MB a block took 0.1 to 0.2 s to store. But it is taken at the head of the queue, which took 2.5 to 4.4 s
+to come through, and the lead then rested for another second. Such a checkpoint already had no forward state.
+
+## What was built
+
+| Change | By itself |
+|---|---|
+| **The next epoch inherits the plan** (`lead/estates.rs`). The lead and the next two seats keep the compiled job, its kernels and its plan. A newcomer takes the lost seat, whatever its processor. | Planning takes 0.01 to 0.07 s, with the lead lost too. It was not timed before. Its point is that the survivors' files still fit. |
+| **A spare.** A long job that would take every machine leaves one if the forecast says that costs under 5%. It is only an idle machine, so it keeps no other job out. | A join moves no job, and so costs nothing. With perfect scaling it takes 21 machines. |
+| **A start in two rounds,** where there were four. Workers, inputs, kernels and the checkpoint's first pieces all come at once. No anchor is fetched until one is asked for. | With 12 nodes, workers run after 0.07 to 0.14 s, and have read their checkpoint by 0.11 to 0.23. It was not timed alone, and should gain most where crossings have a tail. |
+| **A vigil for a leader that has a seat** (`controller/src/vigil.rs`), below | It was down 2.08 s after it froze. One with no seat took 5.15 s, as before. The simulation has new workers after 2.3 to 2.9 s. |
+| **Blocks do not rest after the wait for their queue,** and in reverse a checkpoint is guessed to cost an eighth of its storing in place of a third. | Reverse checkpoints follow each other after 0.1 s, where they rested for 1 s or more. **The eighth is a guess.** |
+| **A short queue under frequent faults.** After two recoveries with under 20 s of work for each, blocks queue 0.5 s of work in place of 3, and checkpoints may come twice a second. | They took 0.5 to 1.7 s in place of 1.1 to 1.8, on a small grid. One loss changes nothing, since a deep queue is what hides real machines' waits. |
+| **A notice ends the checkpoint that is under way,** if that has every step which had been shown by then. | The epoch ended 0.4 and 0.75 s after the signal. A second checkpoint would have waited for a whole queue again. |
+| **A checkpoint's third copy is repaired at 12 MB/s** while any job runs. Second copies, inputs and results go at full speed. | Not timed, since it begins at 20 nodes. A lost machine of the main job has about 0.7 GB of them. |
+
+## The leader
+
+Raft waits for the leader's lease of 2 s, and then for a time-out of 1 to 2 s. The winner then began to count the silence from nothing, and asked the other controllers.
+
+- **Shorter time-outs** would bring elections under load in every cluster, and were not tried.
+- **Chosen:** a controller that has had no entry for half a second calls its leader. If that answers none of the calls, they stand in turn as soon as the lease is over, with a trial vote first. The
+  winner counts the unanswered calls as silence. So the leader gets 2 s where any other node gets 1.6, and a pause of 1.4 s causes not even an election.
+
+It applies only if the leader has a seat. Otherwise no job stands still, and one checkpoint is late.
+
+## What a loss costs now
+
+Twelve nodes and a spare shared eight cores, with 288 x 192 x 7 cells and 2,400 steps. The survivors kept their snapshots. The victims came back empty, and their start and repair used the same cores.
+
+| | Unbroken, s | With the faults, s | Faults | Stalled: median, worst | Added: median, worst |
+|---|---|---|---|---|---|
+| A silent loss every 8 s | 22.8 | 29.0 | 3 | 1.6, 2.7 | 2.2, 2.9 |
+| Every 4 s | 21.9 | 96.1 | 24 recoveries | 2.5, 17.7 | 2.9, 5.6 |
+| A notice every 5 s | 25.1 | 37.1 | 7 | 0.7, 0.8 | 1.5, 3.6 |
+
+The first kept 0.79 of its pace, or 0.72 if each 8 s loses the median. Its stalls are up to 0.6 s too short, since the script then let a lagging report pass for redone steps. The second's worst stall
+spans several losses. **A notice misses its aim:** it stalls a job for under 1 s, but more is lost afterwards, most of all in the first pass. I did not find how much of that is the hand-over, on cores that all nodes share.
+
+## What was not built
+
+| Idea | Why not |
+|---|---|
+| Survivors keep their worker, its memory and its connections | It would save the 0.1 s above, and the first touch of pages that the old worker has just freed. Every part of a worker would have to be able to stop and start again. |
+| A spare with a worker that waits, or one that fetches at the first suspicion or at a notice | The newcomer is under 0.05 s behind the survivors here. On real links its 25 MB may take 0.2 s. |
+| Giving up on a node sooner than 1.6 s | A pause of 1.4 s is promised to cost nothing. |
+| Checkpoints with only what has changed | Every cotangent changes in every step. |
+| Two copies of the checkpoints in reverse | A tenth of a large cluster could then take the last two. |
+| Two checkpoints in the queue at once | Each holds its buffers from when it is queued, and the plan has room for one. |
+
+## What went wrong
+
+Closer checkpoints made two seeds of the simulation fail, and both showed older faults.
+
+- A job that had found a slow link waited 18 s for a checkpoint of four slow steps. It now leaves at once if its last is under 10 s old.
+- Where steps took seconds, a window could hold two of a straggler's steps and four of the others'. It then seemed only 2.5 times as slow, and the count of its 10 s began again.
