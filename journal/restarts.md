@@ -63,12 +63,35 @@ Twelve nodes and a spare shared eight cores, with 288 x 192 x 7 cells and 2,400 
 The first kept 0.79 of its pace, or 0.72 if each 8 s loses the median. Its stalls are up to 0.6 s too short, since the script then let a lagging report pass for redone steps. The second's worst stall
 spans several losses. **A notice misses its aim:** it stalls a job for under 1 s, but more is lost afterwards, most of all in the first pass. I did not find how much of that is the hand-over, on cores that all nodes share.
 
+## On 32 real machines
+
+The main job ran on 31, with a spare, on slow hosts. One was cut off in the first pass, two in reverse, and one got SIGTERM. Each came back 15 s later, and became the spare. The checksum held.
+Phases are in seconds from the epoch's start, for the median node and the slowest.
+
+| | Down after | Workers told to run | Checkpoint read | First new step | Added |
+|---|---|---|---|---|---|
+| First pass | 1.7 | 0.6 | 1.2, 1.6 | 2.0, 2.2 | 6.3 |
+| Reverse | 1.6 | 0.2 | 1.5, 1.7 | 2.4, 2.5 | 5.5 |
+| Reverse | 1.6 | 0.3 | 0.9, 1.1 | 2.0, 2.1 | 6 |
+| A notice, in reverse | | 0.5 | 1.1, 1.3 | 2.0, 2.1 | 3 |
+
+**The worst is within its aim. The median misses by a second, and a notice by two.** The first new step came 3.7 to 4.1 s after a loss, where it had taken 9. Checkpoints were 1.5 s apart in the first pass, and
+mostly 2 to 3 s in reverse, with a few of 5. Each was stored in 0.05 to 0.14 s, so the rest is the queue. A shorter job's reverse pass took 19.6 and 19.2 s with them, and 21.7 and 17.9 without.
+
+What is left, in order:
+
+1. **A block resumes in its planned division,** though the checkpoint lies where the cuts had slid to. So each reads its neighbours' shards over the network, and then moves again. Its own shard is on its own disk.
+2. **Each restored field is a batch.** After eight of them a block waits for a round, and so for the slowest reader and for the tree's connections, before it asks for the moving part. With the first, that
+   took 0.5 to 1.2 s. `make_here` restores a field with no batch, but has only been used for states.
+3. **The newcomer's inputs** hold everyone for 0.2 to 0.6 s. The spare could fetch those, and its part of the checkpoint, at a notice or while the leader waits for the silent machine.
+4. **The queue** sets the steps that are redone.
+
 ## What was not built
 
 | Idea | Why not |
 |---|---|
 | Survivors keep their worker, its memory and its connections | It would save the 0.1 s above, and the first touch of pages that the old worker has just freed. Every part of a worker would have to be able to stop and start again. |
-| A spare with a worker that waits, or one that fetches at the first suspicion or at a notice | The newcomer is under 0.05 s behind the survivors here. On real links its 25 MB may take 0.2 s. |
+| A spare with a worker that waits, or one that fetches at the first suspicion or at a notice | The newcomer is under 0.05 s behind the survivors here. Real links showed that this misled me, as above. |
 | Giving up on a node sooner than 1.6 s | A pause of 1.4 s is promised to cost nothing. |
 | Checkpoints with only what has changed | Every cotangent changes in every step. |
 | Two copies of the checkpoints in reverse | A tenth of a large cluster could then take the last two. |
@@ -76,7 +99,8 @@ spans several losses. **A notice misses its aim:** it stalls a job for under 1 s
 
 ## What went wrong
 
-Closer checkpoints made two seeds of the simulation fail, and both showed older faults.
+Closer checkpoints made three seeds of the simulation fail, and each showed an older fault.
 
 - A job that had found a slow link waited 18 s for a checkpoint of four slow steps. It now leaves at once if its last is under 10 s old.
 - Where steps took seconds, a window could hold two of a straggler's steps and four of the others'. It then seemed only 2.5 times as slow, and the count of its 10 s began again.
+- A simulated worker that was fetching its checkpoint never said how far it had come, so the job's end waited for ever. A real one answers.

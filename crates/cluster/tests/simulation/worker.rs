@@ -520,7 +520,9 @@ impl Line {
                     }
                     fetched.insert(need, bytes);
                 }
-                Order::Propose => self.events.send(Event::Proposed(None)).await.ok()?,
+                Order::Propose | Order::Locate => {
+                    self.events.send(Event::Proposed(None)).await.ok()?
+                }
                 _ => {}
             }
         }
