@@ -58,6 +58,13 @@ pub unsafe fn shifted<const BY: i32>(row: *mut f64, place: isize, layers: isize,
     join::<BY>(load(low), load(high))
 }
 
+/// Asks for a line in the first-level cache.
+#[inline(always)]
+pub unsafe fn fetch(address: *mut f64) {
+    use core::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    _mm_prefetch::<_MM_HINT_T0>(address.cast())
+}
+
 /// Streams as many lines as can leave during so many operations on vectors.
 #[inline(always)]
 pub unsafe fn drain(backlog: *mut f64, operations: usize) {

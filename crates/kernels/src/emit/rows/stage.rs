@@ -64,7 +64,8 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
     let (mut scratch, mut text) = function(context, stage, &gait, &ahead, &mut rows, false);
 
     let placed = || column.steps.iter().zip(&passes.place).filter(|(_, place)| place.is_some());
-    if !context.is_guarded
+    // An adjoint waits for its rows, and is slower in short loops: see `journal/rings-and-factors.md`.
+    if !context.graph.scaled().contains(&true)
         && !ahead.is_empty()
         && column.steps.iter().all(|step| step.layers == 1 || can_lower(step))
     {
@@ -110,7 +111,8 @@ fn function(
             steps * passes[pass].layers * if together[draining] { abreast } else { 1 };
     }
     let heights = passes.iter().flat_map(|pass| [1, pass.layers]).collect();
-    let memory = Rows { context, stage, rows, operations, in_pass: BTreeMap::new(), heights };
+    let (in_pass, lone) = Default::default();
+    let memory = Rows { context, stage, rows, operations, in_pass, heights, lone };
     let in_pass = passes.iter().zip(ahead).map(|(pass, ahead)| {
         ahead.iter().map(|&nth| prefetch(nth, &format!("i{}", pass.layers))).collect()
     });
@@ -177,6 +179,8 @@ struct Rows<'a> {
     in_pass: BTreeMap<usize, Option<usize>>,
     /// The layers of all rows.
     heights: BTreeSet<usize>,
+    /// The lines that are used outside the passes: by row, its layers, and the layer.
+    lone: BTreeSet<[usize; 3]>,
 }
 
 impl Rows<'_> {
@@ -202,7 +206,18 @@ impl Rows<'_> {
             }
         }
         let flat = (0..self.rows.len()).filter(|&nth| self.rows[nth] == Row::Ahead(1));
-        let flat = String::from_iter(flat.map(|nth| prefetch(nth, "x1")));
+        let mut flat = String::from_iter(flat.map(|nth| prefetch(nth, "x1")));
+        // An adjoint has many lone lines. The processor foresees none, and the passes would wait for each.
+        if !self.stage.passes.passes.is_empty() && self.context.graph.scaled().contains(&true) {
+            let (sign, mut ends) = (if is_backward { "-" } else { "" }, String::new());
+            for &[nth, layers, k] in &self.lone {
+                let (into, by) =
+                    if layers == 1 { (&mut flat, "GROUP") } else { (&mut ends, "LANES") };
+                let next = format!("x{layers}{EACH}, {layers}, {sign}{abreast} * {by}, {k}");
+                line!(into, "fetch(vector(row(rows, {nth}), {next}));");
+            }
+            text += &for_each(&ends, abreast);
+        }
         // The vectors of a group share each line of a flat row.
         text + &match is_pair {
             true => for_each(&flat, 1),
@@ -216,7 +231,8 @@ impl Rows<'_> {
         let layers = self.context.graph.nodes[buffer.node(self.context.graph)].layers;
         let nth = position(self.rows, row);
         self.heights.insert(layers);
-        if k.parse::<usize>().is_ok() {
+        if let Ok(k) = k.parse() {
+            self.lone.insert([nth, layers, k]);
             return format!("row(rows, {nth}), x{layers}{EACH}, {layers}, {by}, {k}");
         }
         self.in_pass.insert(nth, Some(layers));
