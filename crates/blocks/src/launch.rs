@@ -198,6 +198,9 @@ impl Block {
         let Self { layout, threads, tuning, team, .. } = self;
         let tiles = match team {
             Some(_) => Cutter::new((layout, wanted), &plan.usual, lanes, tuning).tiles(),
+            None if tuning.followers == 1 => {
+                crate::solo::tiles(layout, &plan.usual, threads.count(), tuning)
+            }
             None => tiling::tiles(layout, tiling::extents(layout, &plan.usual, lanes, tuning)),
         };
         let room_bytes = threads.ring_room();

@@ -47,6 +47,7 @@ mod scans;
 mod shelf;
 mod sinks;
 mod slider;
+mod solo;
 mod sources;
 mod spans;
 mod stored;
@@ -433,7 +434,9 @@ impl Block {
     /// Every block gets the result for the whole frame.
     pub fn wait(&mut self, pending: &Pending) -> Result<Array, Fault> {
         if pending.sweep == self.submitted {
+            self.threads.is_coming = true;
             self.flush();
+            self.threads.is_coming = false;
         }
         self.await_round(pending.sweep + 1).map(|()| pending.sink.result())
     }

@@ -214,6 +214,8 @@ pub struct Threads {
     resumed: Option<Instant>,
     /// Whether the caller is one of them.
     has_caller: bool,
+    /// Whether the caller will wait for what it now submits.
+    pub is_coming: bool,
     post: Option<Arc<dyn Post>>,
 }
 
@@ -234,6 +236,7 @@ impl Threads {
             resumed: None,
             shared,
             has_caller,
+            is_coming: false,
             post,
         }
     }
@@ -245,7 +248,10 @@ impl Threads {
     pub fn submit(&mut self, jobs: Vec<Job>, sweeps: Vec<Arc<Sweep>>) {
         let state = &mut *self.shared.state.lock();
         state.board.add(jobs, sweeps);
-        self.shared.pass_on(state);
+        // Once it has taken a job, it wakes others for the rest. A lone job would only be slower elsewhere.
+        if !(self.is_coming && self.has_caller) {
+            self.shared.pass_on(state);
+        }
     }
 
     /// How many batches have ended. They are dropped here, where their arrays were made.

@@ -10,9 +10,9 @@ use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 
 /// Roughly, the instructions that it takes to call a stage.
-const CALL_WORK: usize = 300;
+pub const CALL_WORK: usize = 300;
 /// And those that take as long as a line on its way to or from memory.
-const LINE_WORK: f64 = 8.0;
+pub const LINE_WORK: f64 = 8.0;
 
 /// The thresholds that shape batches, sweeps and lanes. Pairs are for forward and reversed steps.
 #[derive(Clone, Copy, Debug)]

@@ -1,7 +1,6 @@
 //! The least cut of a network, by shortest augmenting paths.
 
 use smallvec::SmallVec;
-use std::collections::VecDeque;
 
 pub const UNLIMITED: usize = usize::MAX / 2;
 
@@ -31,23 +30,27 @@ impl Network {
     /// For each node, whether it stays with the sources. Of equal cuts, this is the nearest to them.
     pub fn least_cut(mut self, sources: &[usize], sink: usize) -> Vec<bool> {
         let mut stays = vec![false; self.leaving.len()];
+        // Most searches end within a few nodes, so only those are cleared.
+        let (mut came_by, mut seen) = (vec![None; stays.len()], Vec::new());
         for &source in sources {
             while !stays[source] {
-                let (mut came_by, mut open) = (vec![None; stays.len()], VecDeque::from([source]));
-                while let Some(node) = open.pop_front().filter(|_| came_by[sink].is_none()) {
+                seen.drain(..).for_each(|node: usize| came_by[node] = None);
+                seen.push(source);
+                let mut next = 0;
+                while let Some(&node) = seen.get(next).filter(|_| came_by[sink].is_none()) {
+                    next += 1;
                     for &edge in &self.leaving[node] {
                         let (to, room) = self.edges[edge];
                         if room > 0 && to != source && !stays[to] && came_by[to].is_none() {
                             came_by[to] = Some(edge);
-                            open.push_back(to);
+                            seen.push(to);
                         }
                     }
                 }
                 let before = |&edge: &usize| came_by[self.edges[edge ^ 1].0];
                 let path = Vec::from_iter(std::iter::successors(came_by[sink], before));
                 let Some(flow) = path.iter().map(|&edge| self.edges[edge].1).min() else {
-                    stays.iter_mut().zip(came_by).for_each(|(stays, by)| *stays |= by.is_some());
-                    stays[source] = true;
+                    seen.iter().for_each(|&node| stays[node] = true);
                     break;
                 };
                 for edge in path {
