@@ -8,8 +8,9 @@ use crate::pipeline::Pipeline;
 use crate::tiling::{self, CALL_WORK, LINE_WORK, Tile};
 use crate::{Layout, Tuning};
 use ebbtide_kernels::rows::GROUP;
+use std::collections::BTreeSet;
 
-/// About the most tiles that are tried for each thread.
+/// The most tiles that are tried for each thread.
 const MOST_EACH: usize = 3;
 /// Starting a tile, and handing it to a thread, take this part of the least work that pays for that.
 const START: f64 = 0.25;
@@ -19,8 +20,10 @@ pub fn tiles(layout: &Layout, pipeline: &Pipeline, threads: usize, tuning: &Tuni
     let [rows, groups] = [layout.shape[0], layout.groups];
     let needed = groups.div_ceil(tuning.least_groups);
     let ways = (1..=groups.min(2 * needed)).flat_map(|strips| {
-        let bands = 1..=(MOST_EACH * threads).div_ceil(strips).min(rows);
-        bands.map(move |bands| [rows.div_ceil(bands), groups.div_ceil(strips)])
+        let few = (0..=threads.ilog2()).map(|power| 1 << power);
+        let counts = few.chain((1..=MOST_EACH).map(|each| each * threads));
+        let bands = BTreeSet::from_iter(counts.map(|count| (count / strips).clamp(1, rows)));
+        bands.into_iter().map(move |bands| [rows.div_ceil(bands), groups.div_ceil(strips)])
     });
     let prices = Prices::new(pipeline, tuning);
     let timed = ways.map(|extents| {

@@ -19,8 +19,10 @@ const LEAST_PADDING_BYTES: usize = 256 << 10;
 const LEAST_OPERATIONS: f64 = 300.0;
 /// And those that pay for each layer that one thread copies out of the fields, while the rest wait.
 const OPERATIONS_A_COPY: f64 = 500.0;
-/// And those beside a solver, for each of its layers, that pay for its iterations being slower on blocks.
-const OPERATIONS_A_SOLVE: f64 = 4000.0;
+/// And those that pay for copying laps in each step, or for each layer of a solver's slower iterations.
+const HEAVY_OPERATIONS: f64 = 4000.0;
+/// With fewer exchanges of layered fields, plain ranks already fuse nearly all of a periodic step.
+const LEAST_EXCHANGES: usize = 4;
 
 /// The first line at which a whole-grid program would be slower than its ranks' own.
 pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String> {
@@ -75,15 +77,30 @@ fn too_small(whole @ WholeGrid { frame, program, laps }: &WholeGrid) -> Option<S
         let layers = inst.outs.first().filter(|_| is_solver).and_then(|&x| tables[x].layers());
         solver = solver.max(layers.map(|layers| (layers, inst.site.line)));
     });
-    let (layers, line) = solver?;
     let steps = program.main.insts.iter().filter(|inst| matches!(inst.op, Op::TimeLoop { .. }));
-    let work = steps.flat_map(|it| it.op.blocks()).flat_map(|body| &body.insts);
-    let work = work.filter(|inst| inst.op.is_pure()).map(|inst| operations(inst, tables));
-    let is_heavy = work.sum::<f64>() >= OPERATIONS_A_SOLVE * (layers * frame.cells()) as f64;
-    let line = &tables.sites[line as usize];
-    (!is_heavy || grid_cells(frame) < LEAST_CELLS).then(|| {
-        format!("{line}: plain ranks are quicker at a solver, with so little work beside it")
-    })
+    let step = Vec::from_iter(steps.flat_map(|it| it.op.blocks()).flat_map(|body| &body.insts));
+    let work = step.iter().filter(|inst| inst.op.is_pure()).map(|inst| operations(inst, tables));
+    let work = work.sum::<f64>() / frame.cells() as f64;
+    if let Some((layers, line)) = solver {
+        let line = &tables.sites[line as usize];
+        return (work < HEAVY_OPERATIONS * layers as f64 || grid_cells(frame) < LEAST_CELLS).then(
+            || {
+                format!(
+                    "{line}: plain ranks are quicker at a solver, with so little work beside it"
+                )
+            },
+        );
+    }
+    // An exchange has become a choice of the near cells, which is then shifted.
+    let shifts = step.iter().filter(|inst| matches!(inst.op, Op::Window { .. }));
+    let shifted = Vec::from_iter(shifts.map(|inst| inst.args[0]));
+    let is_fixed = |x: Value| program.main.insts.iter().any(|inst| inst.outs == [x]);
+    let exchanges = step.iter().filter(|Inst { op, args, outs, .. }| {
+        let is_shifted = *op == Op::Select && shifted.contains(&outs[0]);
+        is_shifted && is_fixed(args[0]) && tables[outs[0]].layers() > Some(1)
+    });
+    (*laps != [0; 2] && (work < HEAVY_OPERATIONS || exchanges.count() < LEAST_EXCHANGES))
+        .then(|| "plain ranks are quicker at a periodic grid with so simple a step".into())
 }
 
 /// The first time loop whose state would have more padding than cells.
