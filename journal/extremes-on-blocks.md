@@ -24,3 +24,9 @@ come out as on plain ranks. They have ties, NaNs and infinities.
 | Without | 1.63 | 1.19 | 9.73 | 6.81 |
 
 The count is an exact sum, which is more than it needs. Adding up the layers in the kernel first was not tried.
+
+## Any other use
+
+A channel that records its top speed needed the first option after all, and it took no new operation. A sink folds each row of the frame, which serves zonal sums too, and a small array is left to reduce.
+The derivative is that of a total in which only the first cell of a tie counts. That total is the argument of a rule that gives back the value already found, so only a tangent or an adjoint ever computes it.
+A factor is taken into the cells only if the result is just compared, since its rounding could make a tie. This was not timed apart.

@@ -48,4 +48,5 @@ answer. Each place at which a model could go wrong is then made to, in turn: a w
 
 - A piece cannot be a loop's state, a branch's result, a record or a check. A radiation condition that keeps only its own row from step to step is compared.
 - Halos that a model exchanges itself are not proved. A message would have to carry its pieces to the rank that receives it, and pieces of several neighbours be joined.
-- `allreduce` of a rank's own row sums rounds by the division, and stays unproved. `grid.sum` with an axis is exact, but blocks do it on a dense copy.
+- `allreduce` of a rank's own row sums rounds by the division, and stays unproved on plain ranks. Blocks make it exact, and `proof/lines.rs` knows it for them. Sums over a split communicator are not known.
+- A zonal mean that is broadcast to the tile and added as a term is not proved where tiles lie side by side. Giving its even axis the tile's stretch did not suffice.

@@ -36,6 +36,22 @@ About a quarter of the threads' time is idle. Planning and compiling take about 
 - **Narrower tiles.** The large kernels keep 500 to 660 KB of rows for each group, so even four groups leave the second-level cache. Four gained a quarter while the guarded forms ran, and seven nothing with the quick ones.
 - **Kernels of at most 500 operations,** so that annealing could do more for each. The account takes what passes between kernels as stored, and asked for 10 GiB.
 
+## Tiles for a sweep that none follows
+
+The usual rule gave the heavy sweeps nine tiles for four threads. `blocks/src/solo.rs` prices some bands and strips, with their margins and their rings, and takes those that would end soonest.
+These are 12 steps on four threads, in turn, at a load of about 40.
+
+| Both passes, s | | | |
+|---|---|---|---|
+| The usual rule | 9.7 | 8.2 | 9.5 |
+| Priced tiles | 8.0 | 8.9 | 7.5 |
+| Four strips, whatever the sweep | 7.6 | 9.3 | |
+
+That is about a tenth, and within the noise. Of 22 s of processor time, the kernels took 14.5, the system 4.6, and the tasks' own loops with sources and sinks 2.7. Threads were busy for 70% of the time.
+So the aim needs quicker kernels before all else. Their rows take 0.5 MB for each group in the two largest, as before.
+
+The least cut that chooses what to repeat cleared a table for every path that it looked for. It took 3 of about 46 s of processor time in compiling, and now clears only what it has seen. Annealing takes nearly all the rest.
+
 ## What is next
 
 1. **Edges are computed in every cell,** and are about a quarter of all the work. They also widen the middle kernel's margin to 8 cells. A stage could skip what only a `select` needs, in the groups where its fixed mask is false.
@@ -43,5 +59,5 @@ About a quarter of the threads' time is idle. Planning and compiling take about 
 2. **The last kernel reads 40 layered fields,** of which eight are cotangents that are zero but on an edge.
 3. **Each reversed step ends by waiting,** for its alarms' totals and for the gradients of streamed fields.
 4. **Sub-steps in a Python `for`** still make one kernel that reaches 50 cells. Cutting by reach would serve them too.
-5. **A line that changes in time and is broadcast over the grid,** a sum along an axis and a recorded extreme all go through a dense copy, or stay on plain ranks. Each needs a source or a sink.
+5. **A sum along y, and a number for each column that changes in time,** still go through a dense copy. Rows have a sink and a source of their own.
 6. **Flat fields have no deeper halo of their own,** so several blocks exchange every two or three sub-steps. That has not been timed, and nor has a run on slow links.

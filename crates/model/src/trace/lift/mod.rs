@@ -78,6 +78,10 @@ pub(super) fn first_stray(trace: &Trace, rank: usize) -> Option<String> {
             reverse.visit(&mut |inst| tests.extend(&inst.outs));
         }
     });
+    let is_exact = |rule: &Block| {
+        let mut made = rule.insts.iter().flat_map(|inst| &inst.outs);
+        made.any(|x| matches!(trace.marks[rank].get(x), Some(super::Mark::ExactRule)))
+    };
     let (mut first, mut last) = (None, None);
     main.visit(&mut |inst| {
         // A sum's proof is that of what was given to it just before.
@@ -94,6 +98,9 @@ pub(super) fn first_stray(trace: &Trace, rank: usize) -> Option<String> {
             op if op.communicates() && tests.contains(&inst.outs[0]) => return,
             op if op.communicates() && !is_grids(inst) => "a message that is not the grid's",
             Op::AddMisfit if own::is_own(inst, &trace.marks[rank]) => "a rank's own term",
+            Op::Custom { reverse, role: Role::Solution, .. } if !is_exact(reverse) => {
+                "a solver of the model's own"
+            }
             op if is_solver(op) => return,
             Op::Custom { .. } | Op::FixedPoint { .. } => "a fixed point or a custom rule",
             _ => return,

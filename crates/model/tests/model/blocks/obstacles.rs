@@ -87,6 +87,7 @@ fn what_blocks_lack_is_named() {
     assert_stands_in_the_way(&[1, 4], "extreme", |grid, u| u * grid.max(u).index.lt(9));
     assert_stands_in_the_way(&[1, 4], "integers", |_, u| u * (u.gt(0.5).cast(DType::Int) + 1));
     assert_stands_in_the_way(&[1, 4], "custom", |_, u| custom(u, |u| u.sin(), |_, _, g| g));
+    assert_stands_in_the_way(&[1], "a solver of", |_, u| linear_solve(|x| x, u, |b| b, |b| b));
     assert_stands_in_the_way(&[1, 4], "own", |_, u| {
         add_own_misfit(u);
         u
