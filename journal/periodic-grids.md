@@ -40,7 +40,6 @@ These are both passes on one thread of a loaded machine, in seconds, from two ru
 | WENO, 256 x 256 x 8 | 0.91, 0.93 | 1.60, 1.22 |
 | Shallow water, 64 x 64 | 0.39, 0.42 | 0.78, 1.30 |
 | Shallow water, 512 x 512 | 3.7, 7.4 | 3.8, 3.7 |
-| Tracers, 192 x 192 x 160 | 2.2, 4.1 | 3.1, 2.1 |
 
 We had expected the usual gain. But a wait in each step takes away the sweeps of several steps, and plain ranks already make one kernel of a step with few exchanges. So those stay on plain ranks.
 `examples/jet.py` exchanges eight layered fields in a step. Its layered work took about 3 s on a block and 7 to 12 on plain ranks, by the difference between single runs with 30 layers and with 2.

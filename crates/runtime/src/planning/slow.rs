@@ -96,7 +96,8 @@ fn too_small(whole @ WholeGrid { frame, program, laps }: &WholeGrid) -> Option<S
     let shifted = Vec::from_iter(shifts.map(|inst| inst.args[0]));
     let is_fixed = |x: Value| program.main.insts.iter().any(|inst| inst.outs == [x]);
     let exchanges = step.iter().filter(|Inst { op, args, outs, .. }| {
-        let is_shifted = *op == Op::Select && shifted.contains(&outs[0]);
+        let is_shifted =
+            *op == Op::Select && !tables[args[2]].is_field && shifted.contains(&outs[0]);
         is_shifted && is_fixed(args[0]) && tables[outs[0]].layers() > Some(1)
     });
     (*laps != [0; 2] && (work < HEAVY_OPERATIONS || exchanges.count() < LEAST_EXCHANGES))
