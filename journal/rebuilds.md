@@ -20,7 +20,23 @@ An incremental cache belongs to its checkout's path, so copying one gains nothin
 
 Release builds stay whole, since an incremental one divides a crate into more parts, and we did not measure what that costs a job. `make dev` is for daily work.
 
+## The low crate
+
+`protocol`, `controller` and `node` still imported plain types from `runtime` and `worker`, so they were checked again after every edit to the engine. Those types are now in `contract`, a worker's orders are in `protocol`,
+and the command hands the node the little that it must know of its own engine. The hash left the cluster's messages in the same step, as [upgrades](rolling-upgrades.md) need.
+
+An edit to a kernel now rebuilds `kernels`, `blocks`, `compiler`, `runtime`, `worker`, `client`, `backup` and the command. These are `make command`, incremental and with no debug information, on 32 cores at a load of about 38.
+
+| The edit, in `emit/rows/assembly/lower.rs` | Seconds | Processor seconds |
+|---|---|---|
+| A changed text in a function that is used | 12.0 | 22 |
+| A comment that moves every line | 12.0 | 23 |
+| Both undone | 13.9 | 23 |
+
+So the aim is met. The processor's time is no less than it was for a comment before, and no edit of the first kind was timed then.
+
+`blocks` keeps an `Area` of its own. Its methods need the engine's tiles and margins, and every change to one would have rebuilt the cluster.
+
 ## What is left
 
-`protocol`, `controller` and `node` still import plain types from `runtime` and `worker`, so they are still checked again after an edit to the engine. A low crate for those types spares them only once messages
-no longer carry the engine's hash, which upgrades of one node at a time need too. The two changes should be made together.
+A change to a message still rebuilds the whole cluster, which took 12 to 15 processor minutes with its tests. `client` asks the planner for a forecast, so it follows the engine.

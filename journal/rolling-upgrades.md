@@ -58,3 +58,14 @@ The simulation gives each machine a list of builds, and checks which one every w
 
 `tests/test_rolling_upgrade.py` changes two texts in a copy of the command: the hash, and the schema, which gets one version more. No second compilation is needed, and no switch in the product. The new nodes translate everything,
 but between equal layouts, so `persist`'s own tests cover the differences.
+
+One trial had a truly different build. Its misfit differed in the last bit, its checkpoints had another header, and it had a new first field in `Member`, `Beat`, `Pulse` and a result's `Origin`, and a new first variant in `Command`,
+`Request` and `Order`. Four nodes ran on one crowded machine, under a job of 12,000 steps and a client of each build.
+
+| | |
+|---|---|
+| Six restarts, with one return to the old command and one kill | 26 s |
+| The job | 4 recoveries, each from a checkpoint. It had the old build's checksum, which the new build's differs from. |
+| The clients' 24 small jobs | All were right. Most took about 1 s, and those that met a restart up to 4.1 s. |
+
+No trial has had programs whose layouts differ, or a detached calibration. With one release there is no real older one to speak to, so the first true test of the audit comes with 0.6.0.

@@ -1,8 +1,8 @@
 """A cluster is upgraded one node at a time, under a job and its clients' load.
 
-The next release is a copy of the command in which two texts are changed: the hash of its engine,
-and its schema, which gets a version more. So its workers refuse the old build's plans and
-checkpoints, and its nodes translate all that they send and store.
+The next release is a copy of the command in which some texts are changed: the hash of its engine,
+and two schemas, which get a version more. So its workers refuse the old build's plans and
+checkpoints, and it translates all that it sends and stores.
 """
 
 import json
@@ -16,31 +16,34 @@ import numpy as np
 import pytest
 from by_hand import Machines, await_event, await_up
 from callers import Caller
-from cases import coastal
-from faults import SETTINGS, SLOWLY, Job
+from faults import SETTINGS, SLOWLY, Job, lasting
 from harness import EXECUTABLE, MODELS, PATIENCE_S, ask, ebbtide, eventually
 
-SCHEMA = Path(__file__).parents[1] / "crates/protocol/formats/cluster.jsonl"
+FORMATS = Path(__file__).parents[1] / "crates/protocol/formats"
 ADMIN = {"cluster": "cluster.json"}
+
+
+def with_a_version_more(schema):
+    lines = schema.splitlines(keepends=True)
+    versions, names, _ = zip(*map(json.loads, lines), strict=True)
+    added = b'[%d,"release 0.0.1","unit"]\n[%d,"more","unit"]' % (versions[-1], versions[-1] + 1)
+    # The text must keep its length, so a line goes that only some early version needs.
+    spare = next(
+        line
+        for n, line in enumerate(lines)
+        if versions[n] > versions[0] and names[n] in names[n + 1 :] and len(line) > len(added)
+    )
+    return schema.replace(spare, b"") + added.ljust(len(spare) - 1) + b"\n"
 
 
 @pytest.fixture
 def later(tmp_path, monkeypatch):
     monkeypatch.delenv("EBBTIDE_KEEP_NO_BUILDS")
-    lines = SCHEMA.read_bytes().splitlines(keepends=True)
-    version = json.loads(lines[-1])[0]
-    added = b'[%d,"release 0.0.1","unit"]\n[%d,"more","unit"]' % (version, version + 1)
-    # The text must keep its length, so a line goes that only some early version needs.
-    first, names = json.loads(lines[0])[0], [json.loads(line)[1] for line in lines]
-    spare = next(
-        line
-        for n, line in enumerate(lines)
-        if json.loads(line)[0] > first and names[n] in names[n + 1 :] and len(line) > len(added)
-    )
-    schema = b"".join(line for line in lines if line != spare) + added.ljust(len(spare) - 1) + b"\n"
     code = EXECUTABLE.read_bytes()
-    assert code.count(SCHEMA.read_bytes()) == 1, "the command was built from another schema"
-    code = code.replace(SCHEMA.read_bytes(), schema)
+    for name in ("cluster", "program"):
+        schema = (FORMATS / f"{name}.jsonl").read_bytes()
+        assert code.count(schema) == 1, "the command was built from another schema"
+        code = code.replace(schema, with_a_version_more(schema))
     code, count = re.subn(rb"build \d{20}", b"build %020d" % 7, code)
     assert count == 1
     path = tmp_path / "later" / "ebbtide"
@@ -83,14 +86,14 @@ def kept(number):
 
 
 def test_no_job_is_lost_or_changes_its_build(node, desk, later):
-    inputs = desk.save(coastal(nx=36, ny=24, steps=12_000, gauges=4, observe_every=50))
+    inputs = desk.save(lasting())
     unbroken = desk.gradient(inputs, threads=2, **SETTINGS).checksum
     np.savez("small.npz", x=np.arange(4.0))
     traced = ebbtide("trace", f"{MODELS}:ring", "small.npz", ranks=2, out="ring.ebb")
     assert traced.returncode == 0, traced.stderr
     machines = Machines(node, 4, 3, threads=4)
     first = small(EXECUTABLE)
-    job = Job(ask("submit", "coastal", inputs, machines=3, **SLOWLY, **ADMIN)["job"], **ADMIN)
+    job = Job(ask("submit", "coastal", inputs, machines=4, **SLOWLY, **ADMIN)["job"], **ADMIN)
     job.checkpointed("forward")
 
     stop = Event()
