@@ -54,15 +54,15 @@ def later(tmp_path, monkeypatch):
     path.unlink()
 
 
-def small(executable, **options):
-    name = f"{executable.parent.name}.npz"
-    options = {"ranks": 2, "wrt": "x", "interpret": True, "out": name} | ADMIN | options
-    return ask("gradient", "ring.ebb", "small.npz", executable=executable, **options)
+def small(executable, inputs="small.npz", **options):
+    out = f"{executable.parent.name}-{inputs}"
+    options = {"ranks": 2, "wrt": "x", "interpret": True, "out": out} | ADMIN | options
+    return ask("gradient", "ring.ebb", inputs, executable=executable, **options)
 
 
 def keep_asking(executable, expected, stop):
     while not stop.wait(0.5):
-        assert small(executable, fresh=True)["checksum"] == expected
+        assert small(executable, "load.npz", fresh=True)["checksum"] == expected
 
 
 def restart(machines, number, executable, is_killed=False):
@@ -89,18 +89,17 @@ def test_no_job_is_lost_or_changes_its_build(node, desk, later):
     inputs = desk.save(lasting())
     unbroken = desk.gradient(inputs, threads=2, **SETTINGS).checksum
     np.savez("small.npz", x=np.arange(4.0))
+    np.savez("load.npz", x=np.arange(4.0) + 1)
     traced = ebbtide("trace", f"{MODELS}:ring", "small.npz", ranks=2, out="ring.ebb")
     assert traced.returncode == 0, traced.stderr
     machines = Machines(node, 4, 3, threads=4)
-    first = small(EXECUTABLE)
+    first, expected = small(EXECUTABLE), small(EXECUTABLE, "load.npz")["checksum"]
     job = Job(ask("submit", "coastal", inputs, machines=4, **SLOWLY, **ADMIN)["job"], **ADMIN)
     job.checkpointed("forward")
 
     stop = Event()
     with ThreadPoolExecutor() as pool:
-        clients = [
-            pool.submit(keep_asking, each, first["checksum"], stop) for each in (EXECUTABLE, later)
-        ]
+        clients = [pool.submit(keep_asking, each, expected, stop) for each in (EXECUTABLE, later)]
         try:
             restart(machines, 0, later)
             restart(machines, 0, EXECUTABLE)

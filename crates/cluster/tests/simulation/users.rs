@@ -239,7 +239,7 @@ impl User {
     }
 
     /// Returns once the job has ended as it should.
-    async fn pursue(&self, plan: Plan) -> Option<Promise> {
+    pub async fn pursue(&self, plan: Plan) -> Option<Promise> {
         let work = work(plan, STEPS);
         let hashes = work.spec.uploads().map(|upload| upload.hash.to_string());
         self.excuses.uploads.lock().unwrap().extend(hashes);

@@ -25,7 +25,13 @@ const AWAITED: Duration = Duration::from_secs(300);
 fn a_job_keeps_its_build_and_its_checkpoints() {
     let mut run = Run::new();
     let (job, long) = run.begin(14 * STEPS);
-    let others = run.storm.world.outside.spawn(run.user.clone().work_until(now() + AWAITED / 10));
+    // None is cancelled and asked for again, since after the upgrade that makes another job.
+    let (user, end) = (run.user.clone(), now() + AWAITED / 5);
+    let others = run.storm.world.outside.spawn(async move {
+        while now() < end {
+            user.pursue([Plan::Wait, Plan::Wait, Plan::Fail][chance::below(3)]).await;
+        }
+    });
     let (first, replaced) = (chance::below(MACHINES), chance::below(MACHINES));
     for machine in (first..first + MACHINES).map(|it| it % MACHINES) {
         assert_eq!(run.cluster_build(), OLD);
