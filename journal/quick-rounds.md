@@ -21,7 +21,10 @@ set-up took from 12 to 26 s.
 | Before, on six cores | 256 s | 37 to 67 s |
 | Fields on one map share their gain. Sixteen probes lie side by side in each cell, and runs go to all cores. Eight runs of one field are solved abreast, and every pass over a vector is parallel. | 12.4 s | 9 to 20 s |
 | The turns keep their vectors, fields are smoothed in place and side by side, and runs of like length go together. | 11.7 s | 7 to 9 s |
-| Ten turns in place of 60 | | See docs/calibration.md |
+| Ten turns in place of 60, over 50 iterations at a load of 130 | 17.8 s | 1.9 to 3.8 s, with no rise over the rounds |
+
+Both aims are missed on those eight cores, and no idle machine has run it. The first and the last row are
+the benchmark's, and the others a copy of it in Rust, with other gauges.
 
 The second row has the bits of the first. The third adds up long products in fixed pieces, which moved
 the cost after four iterations in its 16th digit.

@@ -3,7 +3,7 @@
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from functools import cached_property, partial
+from functools import cached_property
 from typing import TYPE_CHECKING, Any, Literal, Unpack
 
 import numpy as np
@@ -145,7 +145,10 @@ class Objective(Summarised):
         """Groups the jobs under a name, and tells the cluster how they end. It gives a function for
         a result's count of gradients, whether it has converged, and why it has ended."""
         self._native.set_series(name)
-        conclude = partial(self._native.conclude, self._cluster._client, name)
+
+        def conclude(refusal: str | None, end: Any) -> None:
+            self._native.conclude(self._cluster._client, name, refusal, end)
+
         try:
             yield lambda count, converged, reason: conclude(None, ((count, converged), reason))
         except Refused as refusal:
