@@ -23,3 +23,6 @@ stays cheap. The price is that each rank holds all the times once, and that a wr
 job, where it had been refused. So it is not the default.
 
 Gauges were left as they are. Which rank has which reading is part of their proof.
+
+For the manual's example on four ranks, a new window's gradient took 0.13 s twice. Without `most`, it took
+0.83, 0.24 and 0.97 s. I did not time the regional model, whose new window had taken 7 s.
