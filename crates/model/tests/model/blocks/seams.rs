@@ -69,6 +69,22 @@ fn random_periodic_models_are_lifted_rightly() {
     }
 }
 
+#[test]
+fn gauges_between_the_ends_of_a_periodic_axis_see_both() {
+    assert_lifts(&|comm| {
+        let grid =
+            &Grid::new(comm, SHAPE, GridOptions { periodic: [true; 2], ..Default::default() });
+        let gauges = grid.bilinear_gauges(&[[3.3, 16.6], [12.5, 2.2], [12.4, 16.3]], Point::Centre);
+        let u = time_loop(3, grid.read(&input("x")), |u, _| {
+            let u = (0..8).fold(u, |u, _| diffuse(grid, u, grid.read(&input("k"))));
+            gauges.record("gauges", gauges.sample(u));
+            add_misfit(gauges.sample(u).sin());
+            u
+        });
+        add_misfit(grid.sum(u * u));
+    });
+}
+
 /// Its halo would hold something else than the cells that it stands for.
 #[test]
 fn a_padded_field_must_repeat_along_a_periodic_axis() {
