@@ -29,6 +29,7 @@ The frame has eight more cells beyond each periodic end. `lift/seams.rs` counts 
 
 - A number for each row was taken to repeat in the laps. It does along x, but not along y. The fourth seed showed it.
 - A solver's rule needs its whole cotangent, of which some lies in the laps. A copy after the solver gathered that for gradients. But a Hessian's product uses the solution before that copy, and was 14% off on the example. The rule now gathers for itself.
+- A gauge between the two ends took its last cells from a lap. That was wrong if the step had spoilt just the whole of that lap. It now takes the grid's own.
 - A spread added its elements to +0, which would have lost the sign of a zero at the seam. It now starts from -0.
 
 ## What it gains

@@ -72,7 +72,7 @@ impl Writer<'_> {
                 (Held::Field, self.zero_outside(Cells::Near, field)?)
             }
             Call::Sample(field, cells) => {
-                let cells = cells.iter().map(|&cell| self.framing.place(cell)).collect();
+                let cells = cells.iter().map(|&cell| self.framing.own_place(cell)).collect();
                 let field = self.get(field, Held::Field)?;
                 (Held::AsWritten, self.emit(Op::Sample { cells }, &[field], &ty)?)
             }

@@ -52,6 +52,12 @@ impl<'a> Framing<'a> {
         (y + self.corner[0]) * self.shape[1] + x + self.corner[1]
     }
 
+    /// The same for one that may be just past a periodic end, where the lap may be stale.
+    pub fn own_place(&self, cell: [usize; 2]) -> usize {
+        let wraps = |axis: usize| self.laps[axis] > 0;
+        self.place([0, 1].map(|i| if wraps(i) { cell[i] % self.grid.shape()[i] } else { cell[i] }))
+    }
+
     /// The place of each cell of the grid and its laps, with the grid's cell that it stands for.
     fn cells(&self) -> impl Iterator<Item = (usize, [usize; 2])> {
         let along = |axis: usize| {

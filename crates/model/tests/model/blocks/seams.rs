@@ -76,7 +76,8 @@ fn gauges_between_the_ends_of_a_periodic_axis_see_both() {
             &Grid::new(comm, SHAPE, GridOptions { periodic: [true; 2], ..Default::default() });
         let gauges = grid.bilinear_gauges(&[[3.3, 16.6], [12.5, 2.2], [12.4, 16.3]], Point::Centre);
         let u = time_loop(3, grid.read(&input("x")), |u, _| {
-            let u = (0..8).fold(u, |u, _| diffuse(grid, u, grid.read(&input("k"))));
+            // That spoils just the laps in which the gauges' last cells would lie.
+            let u = (0..8).fold(u, |u, _| (u + grid.at(grid.exchange(&[u])[0], 1, 1)).sin());
             gauges.record("gauges", gauges.sample(u));
             add_misfit(gauges.sample(u).sin());
             u
