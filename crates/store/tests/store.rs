@@ -226,7 +226,7 @@ async fn only_a_checkpoints_third_copy_gives_way_to_a_job() {
         assert_eq!((0..3).map(|node| nodes.files(node).len()).sum::<usize>(), 20 * (copies + 1));
         start.elapsed().as_secs()
     };
-    assert_eq!(seconds(2, true, true).await, 1);
+    assert_eq!(seconds(2, true, true).await, 3, "40 MB at 12 MB a second");
     for (copies, is_checkpoint, are_busy) in [(1, true, true), (2, false, true), (2, true, false)] {
         assert_eq!(seconds(copies, is_checkpoint, are_busy).await, 0);
     }
