@@ -1,5 +1,5 @@
-//! Moves a cotangent's product past the choice or the running sum that follows it. It is then a
-//! term of a sum, and so costs nothing beside its addition.
+//! Moves a cotangent's product past the choice that follows it. It is then a term of a sum,
+//! and so costs nothing beside its addition.
 
 use super::timing::Times;
 use crate::literals::Literals;
@@ -24,14 +24,6 @@ pub fn move_factors(step: &mut Block, tables: &mut Tables, mut times: Times, lit
     };
     let sides = step.insts.iter().filter_map(|it| side(it).map(|at| (it.args[0], it.args[at], at)));
     let sides = FxHashSet::from_iter(sides);
-    let running = |inst: &Inst| match inst.op {
-        Op::Cumsum { axis, reverse } if inst.args.len() == 1 => Some((inst.args[0], axis, reverse)),
-        _ => None,
-    };
-    let mut sums = FxHashMap::<_, Option<Value>>::default();
-    sums.extend(step.insts.iter().filter_map(running).map(|sum| (sum, None)));
-    let marks = step.insts.iter().filter(|it| it.args.len() == 2 && it.args[0] == it.args[1]);
-    let marks = FxHashSet::from_iter(marks.flat_map(|inst| inst.outs.first().copied()));
 
     let mut writer = Writer::new(tables);
     for mut inst in std::mem::take(&mut step.insts) {
@@ -45,18 +37,6 @@ pub fn move_factors(step: &mut Block, tables: &mut Tables, mut times: Times, lit
             inst.args[at] = factor;
             inst.args = vec![g, writer.apply(Op::Select, &inst.args)];
             inst.op = Op::Binary(Binary::Scale);
-        } else if let Some((x, axis, reverse)) = running(&inst)
-            && let Some(&[g, factor]) = products.get(&x)
-            && let Some(sum) = sums.get_mut(&(g, axis, reverse))
-            && let from_end = writer.shape(g).len() - 1 - axis
-            && writer.shape(factor).iter().rev().nth(from_end).is_none_or(|&extent| extent == 1)
-            // A mark for an infinity must show even where the cotangents cancel.
-            && !marks.contains(&factor)
-        {
-            let sum = *sum.get_or_insert_with(|| writer.apply(inst.op.clone(), &[g]));
-            (inst.op, inst.args) = (Op::Binary(Binary::Scale), vec![sum, factor]);
-        } else if let Some(sum) = running(&inst) {
-            sums.insert(sum, Some(inst.outs[0]));
         }
         writer.insts.push(inst);
     }

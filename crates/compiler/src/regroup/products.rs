@@ -1,6 +1,7 @@
 //! Takes a cotangent out of the products in a sum: `g * a + 2 * g` is `g * (a + 2)`.
 //!
-//! Numbers and flat factors are then added outside the passes over the layers.
+//! Numbers and flat factors are then added outside the passes over the layers. No product is made in
+//! another order, since a faint cotangent's may only just stay in range.
 
 use super::Regrouper;
 use super::terms::Term;
@@ -40,7 +41,7 @@ impl Regrouper<'_> {
                 && is_cotangent(x)
                 && !is_cotangent(by)
                 && tables[by].dtype == DType::Float
-                && self.uses.get(&outs[0]).is_some_and(|uses| uses.all == 1 || uses.others == 0);
+                && self.uses.get(&outs[0]).is_some_and(|uses| uses.others == 0);
             let by_factor = is_factor.then_some(Multiple::ByFactor(x, by));
             number(by).map(|number| Multiple::ByNumber(x, number)).or(by_factor)
         });
@@ -61,7 +62,7 @@ impl Regrouper<'_> {
         let mut fewer = Vec::new();
         for group in groups {
             let (terms, products): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-            match self.suits(&products, terms[0].value) {
+            match self.suits(&products) {
                 true => fewer.push(Term { offset: terms[0].offset, ..self.joined(&products) }),
                 false => fewer.extend(terms),
             }
@@ -70,14 +71,13 @@ impl Regrouper<'_> {
     }
 
     fn product(&self, term: Term) -> Product {
-        let (g, by) = self.without_number(term.value, if term.is_negative { -1.0 } else { 1.0 });
-        match self.multiples.get(&g) {
-            Some(&Multiple::ByFactor(g, factor)) => {
-                let (factor, by) = self.without_number(factor, by);
-                Product { g, by, factor: Some(factor) }
-            }
-            _ => Product { g, by, factor: None },
+        let sign = if term.is_negative { -1.0 } else { 1.0 };
+        if let Some(&Multiple::ByFactor(g, factor)) = self.multiples.get(&term.value) {
+            let (factor, by) = self.without_number(factor, sign);
+            return Product { g, by, factor: Some(factor) };
         }
+        let (g, by) = self.without_number(term.value, sign);
+        Product { g, by, factor: None }
     }
 
     fn without_number(&self, value: Value, by: f64) -> (Value, f64) {
@@ -87,21 +87,16 @@ impl Regrouper<'_> {
         }
     }
 
-    fn suits(&self, products: &[Product], first: Value) -> bool {
-        let tables = &self.writer.tables;
-        let is_cotangent = self.times.of(products[0].g).lag.is_some();
+    fn suits(&self, products: &[Product]) -> bool {
         // Arithmetic on single numbers would be in no kernel.
         let mut factors = products.iter().filter_map(|product| product.factor).peekable();
-        let has_field = factors.peek().is_none() || factors.any(|x| tables[x].is_field);
-        let gains = match *products {
-            [Product { g, factor: Some(factor), .. }] => {
-                matches!(self.multiples.get(&first), Some(Multiple::ByNumber(..)))
-                    && tables[factor].elements() < tables[g].elements()
-            }
-            [_] => false,
-            _ => true,
-        };
-        is_cotangent && has_field && gains
+        let has_field = factors.peek().is_none() || factors.any(|x| self.writer.tables[x].is_field);
+        // Terms that cancel still pass a NaN on.
+        let cancels = products.iter().any(|own| {
+            let alike = products.iter().filter(|it| it.factor == own.factor);
+            alike.map(|it| it.by).sum::<f64>() == 0.0
+        });
+        products.len() > 1 && self.times.of(products[0].g).lag.is_some() && has_field && !cancels
     }
 
     fn joined(&mut self, products: &[Product]) -> Term {
@@ -117,7 +112,7 @@ impl Regrouper<'_> {
             (ty.elements().max(narrowest.unwrap_or(0)), !ty.is_field, by.abs() != 1.0)
         });
 
-        let mut total = (number != 0.0 || factors.is_empty()).then(|| self.number(number).into());
+        let mut total = (number != 0.0).then(|| self.number(number).into());
         for (factor, by) in factors {
             let own = Term { is_negative: by < 0.0, ..factor.into() };
             total = Some(match (total, by.abs()) {

@@ -32,7 +32,9 @@ pub struct Sum {
 /// Whether it adds, subtracts, negates or shifts whole fields.
 pub fn is_sum(Inst { op, args, outs, .. }: &Inst, tables: &Tables) -> bool {
     let is_linear = match op {
-        Op::Binary(Binary::Add | Binary::Sub) | Op::Unary(Unary::Neg) => true,
+        // `x - x` is a test for infinities, and no sum.
+        Op::Binary(Binary::Sub) => args[0] != args[1],
+        Op::Binary(Binary::Add) | Op::Unary(Unary::Neg) => true,
         Op::Window { offset } => {
             let mut layers = offset.iter().rev().skip(2);
             tables[args[0]] == tables[outs[0]] && layers.all(|&by| by == 0)

@@ -236,3 +236,22 @@ fn only_a_choice_that_passes_a_product_to_one_side_or_the_other_moves_to_its_fac
     let wanted = ["less", "scale", "select", "scale", "select", "scale", "select"];
     assert_eq!(operations(&sweeps), wanted);
 }
+
+/// An alarm is such a difference, of a cotangent or of a product that overflows.
+#[test]
+fn terms_that_cancel_still_show_an_infinity() {
+    for (form, cotangent) in (0..4).zip([f64::INFINITY, 1e200, 1e200, f64::NAN]) {
+        let mut sweeps = sweeps(|b, state, g| {
+            let (number, product) = (b.float(2.0), b.binary(Binary::Scale, g, state)?);
+            let (sum, twice) = (b.binary(Binary::Add, product, g)?, b.binary(Binary::Add, g, g)?);
+            let doubled = b.binary(Binary::Mul, g, number)?;
+            let [x, y] = [[g; 2], [product; 2], [sum; 2], [twice, doubled]][form];
+            Ok(vec![b.binary(Binary::Sub, x, y)?])
+        });
+        regroup(&mut sweeps);
+        contract(&mut sweeps);
+        let args = [1e200, 1e200, cotangent].map(|x| Array::filled(SHAPE.iter().product(), x));
+        let outs = PreparedBlock::new(step_of(&sweeps), &sweeps.tables).eval(args.into());
+        assert!(outs.unwrap()[0][0].is_nan(), "form {form}");
+    }
+}
