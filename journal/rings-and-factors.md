@@ -40,17 +40,21 @@ Figures are from a loaded Zen 4, beside a busy sibling, unless they name Zen 3. 
 | All three, with AVX-512 | 0.95 |
 | Vectors go through [assembly](own-assembly.md) in pairs only where their lines fit the first-level cache, on Zen 3 | 0.96, 0.97, 1.00 |
 
-The algebra is four rules. They change a gradient's last bits, in the IR, so the interpreter has the same.
+Even so, on Zen 3 the adjoint took 2,865, 2,896 and 2,936 ns in assembly, against 2,744, 2,746 and 2,833 with Rust's passes and its lone lines prefetched. So **an adjoint's passes stay in Rust,** in that form.
+Those two causes were parted only on Zen 4, where Rust's passes took 0.97, and the prefetches 1.00 to 1.03.
+
+The algebra is three rules. They change a gradient's last bits, in the IR, so the interpreter has the same.
 
 - A cotangent is taken out of the products in a sum (`regroup/products.rs`). Numbers and flat factors are then added outside the passes.
 - A choice that sends a product to one side or the other moves to its factor (`regroup/factors.rs`). For an upwind flux that is one `max` or `min`.
-- A flat factor leaves a running sum, if the cotangent's own is made anyway.
 - A multiply-add looks through a shift, if the factor is light and the cotangent has several users (`contract.rs`).
 
 A common *factor* is never taken out, since cotangents that cancel would then drop a mark for an infinity. Taking out the cotangent drops one only where the whole slope is zero, as a square in the state does.
+The first version [silenced an alarm](bugs/factoring-silenced-an-alarm.md). It also moved a flat factor out of a running sum, and a number into a flat factor. Those saved two operations, and are in the figures above, but were removed.
 
 By themselves the first rule made shallow water's estimate 7% less, and the others changed no estimate by 2%. With the other changes, shallow water's adjoint took 0.89 and the tracers' 0.98.
 WENO's took 1.05, because a cell's own terms were added to the sum one by one. That was taken back, and its estimate went from 5,400 to 5,100, where it had been 5,000. Seeds move it by 4%.
+A regional model's adjoint takes **1.06** of its earlier time, and its forward step 0.87. Without the forward step's multiply-adds that adjoint takes 0.99, and without the order by stage 1.12. The search gives its kernels few moves.
 
 **A stage writes a result straight to its buffer,** in every turn in which it makes no more groups than are stored, unless the sweep streams. Among two blocks of 181 x 181, copies went from 3.6% of the reverse pass's samples to 1.5%.
 The stages then wait for those lines themselves, so the gain is at most 2%.

@@ -4,7 +4,7 @@
 use super::timing::Times;
 use crate::literals::Literals;
 use crate::writer::Writer;
-use ebbtide_ir::{Binary, Block, Inst, Op, Tables, Value};
+use ebbtide_ir::{Binary, Block, Inst, Op, Tables};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub fn move_factors(step: &mut Block, tables: &mut Tables, mut times: Times, literals: &Literals) {
