@@ -93,16 +93,12 @@ lead added its rest to that wait, which is about 2 s in the main job's reverse p
 ## What is next
 
 1. **Early sweeps do not hide on real machines.** One of 31 was destroyed in reverse, once, with a spare at hand. It was missed after 1.7 s, the new epoch's first steps ended about 9 s after the loss, and a
-   reversed step then took 6.8 ms in place of 4.6. So item 5 is needed. A loss in the first pass, one with no spare, and a notice have not been timed there.
+   reversed step then took 6.8 ms in place of 4.6. So survivors now [keep their work](snapshots-with-a-partner.md). A loss in the first pass, one with no spare, and a notice have not been timed there.
 2. **Redoing** is half the time between two checkpoints in reverse, which real machines should now have about 5 s apart. They cost what the pacing guesses, a third of the time that they take to store.
    Sending them evenly, at a rate that queues no halo, might halve that.
 3. **Starting.** A block fetches the first piece of each shard in turn, for the fixed part and again for the rest. Its node could fetch them all while the worker starts. The store also repairs the lost
    machine's anchors at full speed just then, over the links of its two neighbours.
 4. **The controllers' leader** still takes 4 to 5.5 s to be missed.
-5. **If early sweeps show,** only the lost area should be swept, and this is the design for it.
-   - The node lends the file of snapshots, as it does the log's. A new epoch gets the old itinerary, reads the labels, and moves each snapshot from its old owners, as a slid cut does.
-   - Each block also logs the packed messages that it sends, by step, field and area. That is a quarter more log. A packer forgets its past at each anchor, and the rounds' results are logged too.
-   - One more worker, on an idle machine or beside a smaller box, stands in for the lost block. It sweeps from each anchor with its neighbours' logs for halos, waits for nobody, and supplies that
-     block's snapshots. That is a fifth of one machine, and leaves 11% more work in place of 41%.
-   - Early sweeps stay, for any stretch whose snapshot or log is damaged or gone.
-6. **A notice in under 1 s** needs that too, since a machine cannot hand over 3 to 6 GB in 5 s. Its cells could go by a slid cut, but the epoch must then outlive one of its seats.
+5. **Only the lost area** was to be swept, by a block that had its neighbours' logs of what they sent. That [lost to copies of the snapshots](snapshots-with-a-partner.md), with which nothing is swept.
+   Early sweeps stay, for a job with no spare and for snapshots that are gone.
+6. **A notice in under 1 s** needs no new epoch. A machine's cells could go by a slid cut, but the epoch must then outlive one of its seats.
