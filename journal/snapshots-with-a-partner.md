@@ -32,7 +32,7 @@ An earlier page turned copies down, since a job would send a quarter more. Stret
 ## How it works
 
 **Copies** (`blocks/src/parcels.rs`, `rank/block/copies.rs`). A snapshot's own cells are packed in tall tiles, with the rows before as the packer's past. Those jobs are spread over the stretch, as the
-writing is. One thread sends them to the block that is half the seats away, with at most 1 MiB unanswered, so halos never queue behind much. A copy is given up once a snapshot's worth is waiting. No
+writing is. One thread sends them to the block that is half the seats away, with at most 3 MiB unanswered, so halos never queue behind much. No copy is begun while a snapshot's worth is waiting. No
 step waits for any of it. The partner appends the parcels to its log.
 
 **The estate** (`rank/block/estate.rs`). The node lends both files to each epoch of the same plan. The log begins with a head that names a root. That says which slots and copies are whole, and a slot is
@@ -59,10 +59,22 @@ partner has the copy. One survivor gives the heirs what all blocks hold alike, a
 On 32 real machines, one run of the main job lost three machines silently and one by a notice. It had the unbroken checksum, repeated 19,917 steps where an unbroken run had 19,758, and had its old
 pace after each. They added 6.3, 5.5, 6 and 3 s, which is the standstill. That run had the shorter restarts too.
 
-@@BENCH
+Three processes of real nodes repeated 11,819 steps with a loss in reverse, where their plan had 11,762. Of the 11,135 steps that were left, survivors read 10,938 from their logs.
+
+**What an unbroken job pays has not been timed on real machines.** I estimate 1.4% of the cores' time, and 23 MB/s more on each link in the first pass. `EBBTIDE_NO_COPIES=1` in the nodes' environment
+turns copies off, for that measurement. Eight nodes of three threads ran 362 x 362 x 16 cells for 2,000 steps behind far relays, in turn, on a virtual machine whose host was not quiet. But the window was
+then too narrow, as told below, so only a part of the bytes was sent.
+
+| Seconds | No copies | Copies |
+|---|---|---|
+| 1,800 steps of the first pass, in two jobs of each turn | 6.70, 7.27; 6.73, 6.43; 6.43, 6.51 | 6.34, 6.39; 6.70, 6.58; 6.32, 6.68 |
+| The unbroken wait | 22.6, 21.9, 21.7 | 21.9, 22.0, 21.4 |
 
 ## What was wrong
 
+- **A window of 1 MiB** was enough on real machines, but not behind relays with round trips of about 35 ms. And a copy was given up wherever it stood, so a link that was a little too slow carried a part
+  of every copy, and the whole of none. The eight nodes above then repeated 2,938 to 3,017 steps after a loss, against 3,126 to 3,178 with no copies and 1,887 unbroken, and were no quicker. Now the
+  window is 3 MiB, and a copy that has begun has twice the room. Two nodes with boxes of that size repeated 1,750 of 1,200 steps before both changes, and 1,096 after, in one run each.
 - I took the system's cache to hold the log. It [no longer does](fresh-pages.md), and an heir's notes and samples would have taken about 2,000 reads among the halos. They now lie together at the front.
 - The simulation's first scene damaged all early checkpoints, to show that no anchor is read. That also hit the fixed part of the first pass. It now counts the repeats that needed no network.
 - With an anchor every six steps, the simulation's old path repeats fewer steps than the plan, so a count of repeats alone tells nothing there.
@@ -73,6 +85,6 @@ pace after each. They added 6.3, 5.5, 6 and 3 s, which is the standstill. That r
    would be lost, since all cuts move, so I estimate 5.5 ms a step. It needs a lead that seats two workers unevenly.
 2. **Copies are not made again.** After a loss, the heir's old snapshots lie only with its partner, and its ward's have no copy. If one of those two is lost, all blocks sweep again, which also restores
    the copies. That is one or two machines in 31, and to send 2 GB over the heir's link would slow every loss.
-3. **A job with no snapshots on disk** keeps nothing, not even its log.
+3. **A link that cannot keep up** leaves holes, and nothing tells the user. A job with no snapshots on disk keeps nothing, not even its log.
 4. **An epoch resumes in the planned division,** and moves to the slid one with its first batch. By the real machines' logs that takes at most 0.4 s.
 5. **Snapshots could lie packed on their own disk too.** That would write less than before there were copies.

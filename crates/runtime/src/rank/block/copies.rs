@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-/// What may have been sent and not yet written by the partner.
-const WINDOW_BYTES: usize = 1 << 20;
+/// What may have been sent and not yet written by the partner. It covers a round trip of 40 ms.
+const WINDOW_BYTES: usize = 3 << 20;
 
 #[derive(Serialize, Deserialize)]
 enum Header {
@@ -82,7 +82,7 @@ impl Trays {
 pub struct Copies {
     pub estate: Estate,
     links: Arc<Links>,
-    /// What may wait to be sent.
+    /// With more than this waiting to be sent, no copy is begun.
     room_bytes: usize,
     /// By slot and number, the ward's parcels whose last has not come.
     arrived: Mutex<BTreeMap<u64, BTreeMap<usize, Extent>>>,
@@ -94,7 +94,8 @@ impl Copies {
     }
 
     pub fn open(&self) {
-        // Only to time what copies cost on real machines: see `journal/snapshots-with-a-partner.md`.
+        // Spares the copies' packing and bytes, under 2% by estimate. Off, since a loss then makes all
+        // blocks sweep again. Turn it on only to time them: see `journal/snapshots-with-a-partner.md`.
         let is_off = std::env::var_os("EBBTIDE_NO_COPIES").is_some();
         self.links.trays.change(|held| (held.is_open, held.is_partner_full) = (true, is_off));
     }
@@ -103,7 +104,13 @@ impl Copies {
     pub fn begin(&self, slot: u64) -> Arc<Shipment> {
         self.estate.change(slot, |holding| *holding = Default::default());
         let (trays, room_bytes) = (self.links.trays.clone(), self.room_bytes);
-        Arc::new(Shipment { trays, room_bytes, slot, is_given_up: false.into() })
+        Arc::new(Shipment {
+            trays,
+            room_bytes,
+            slot,
+            has_begun: false.into(),
+            is_given_up: false.into(),
+        })
     }
 
     /// Does all that can be done, after waiting at most so long for anything.
@@ -163,6 +170,7 @@ pub struct Shipment {
     trays: Arc<Trays>,
     room_bytes: usize,
     pub slot: u64,
+    has_begun: AtomicBool,
     is_given_up: AtomicBool,
 }
 
@@ -177,7 +185,9 @@ impl Shipment {
 impl Courier for Shipment {
     fn wants_more(&self) -> bool {
         let held = self.trays.held.lock();
-        let gives_up = held.is_partner_full || held.outgoing_bytes > self.room_bytes;
+        // Or a slow link would carry a part of every copy, and the whole of none.
+        let room_bytes = self.room_bytes << u8::from(self.has_begun.swap(true, Relaxed));
+        let gives_up = held.is_partner_full || held.outgoing_bytes > room_bytes;
         !(self.is_given_up.fetch_or(gives_up, Relaxed) || gives_up)
     }
 
