@@ -35,8 +35,11 @@ With 30 layers and 6 steps, on four threads, in turn:
 | A block, with [priced tiles](sub-steps-on-blocks.md#tiles-for-a-sweep-that-none-follows) | 4.9 | 5.0 |
 | Plain ranks | 5.2 | 5.8 |
 
-On one thread a block took 6.0 s, and plain ranks 3.8. So blocks are about level with plain ranks on this model, which takes several hundred iterations in each step. Four threads gained little over one on either,
-so these say little about an idle machine. A model with under 4,000 other operations for each of the solver's layers stays on plain ranks.
+On one thread a block took 6.0 s, and plain ranks 3.8. A last look, with 12 steps on four cores, gave 10.7 and 9.6 s on a block, 7.4 and 7.0 on plain ranks, and 23.9 in JAX.
+So blocks are level with plain ranks on this model at best, and 1.4 times as slow in that look. It takes several hundred iterations in each step. Four threads gained little over one on either,
+so these say little about an idle machine.
+
+A model with under 4,000 other operations for each of the solver's layers stays on plain ranks. By the costs above, that bound suits about 150 iterations in a step, over both passes. It is an estimate, since no trace shows their number.
 
 ## What failed
 

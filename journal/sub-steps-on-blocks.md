@@ -50,6 +50,8 @@ These are 12 steps on four threads, in turn, at a load of about 40.
 That is about a tenth, and within the noise. Of 22 s of processor time, the kernels took 14.5, the system 4.6, and the tasks' own loops with sources and sinks 2.7. Threads were busy for 70% of the time.
 So the aim needs quicker kernels before all else. Their rows take 0.5 MB for each group in the two largest, as before.
 
+With all that, the 24 steps took 15.2 s on four cores at a load of about 45, and reversed in 5.8 forward runs. A first gradient spent 17 s outside its sweeps.
+
 The least cut that chooses what to repeat cleared a table for every path that it looked for. It took 3 of about 46 s of processor time in compiling, and now clears only what it has seen. Annealing takes nearly all the rest.
 
 ## What is next
