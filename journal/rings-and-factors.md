@@ -59,6 +59,17 @@ A regional model's adjoint takes **1.06** of its earlier time, and its forward s
 **A stage writes a result straight to its buffer,** in every turn in which it makes no more groups than are stored, unless the sweep streams. Among two blocks of 181 x 181, copies went from 3.6% of the reverse pass's samples to 1.5%.
 The stages then wait for those lines themselves, so the gain is at most 2%.
 
+## Beside 0.4.0
+
+These are the seconds of the first pass and of the reverse, for a lone block of 181 x 181 x 16 and 1,000 steps. They ran in turn on 8 cores of a Zen 4 that builds kept busy, so they are rough. They include the forward step's gains.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| AVX2 | 0.86 + 3.76, 1.21 + 3.25, 1.00 + 3.26 | 1.44 + 3.13, 1.36 + 2.98, 1.18 + 2.61 |
+| AVX-512 | 0.98 + 3.17, 1.00 + 3.49, 0.81 + 2.80 | 1.34 + 3.19, 1.07 + 2.23, 1.04 + 2.51 |
+
+So the reverse pass has gained 1.1 to 1.3, **where the aim is 2, and this first pass was slower in every pair.** We have not found why. The time outside the sweeps, with compiling, was 2.3 to 2.7 s, against 2.8 to 3.0.
+
 ## What failed
 
 These were settings or patches in a scratch build.
