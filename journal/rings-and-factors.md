@@ -68,7 +68,8 @@ These are the seconds of the first pass and of the reverse, for a lone block of 
 | AVX2 | 0.86 + 3.76, 1.21 + 3.25, 1.00 + 3.26 | 1.44 + 3.13, 1.36 + 2.98, 1.18 + 2.61 |
 | AVX-512 | 0.98 + 3.17, 1.00 + 3.49, 0.81 + 2.80 | 1.34 + 3.19, 1.07 + 2.23, 1.04 + 2.51 |
 
-So the reverse pass has gained 1.1 to 1.3, **where the aim is 2, and this first pass was slower in every pair.** We have not found why. The time outside the sweeps, with compiling, was 2.3 to 2.7 s, against 2.8 to 3.0.
+So the reverse pass has gained 1.1 to 1.3, **where the aim is 2, and this first pass was slower in every pair.** With 64 MiB a rank it was not: 0.95 + 2.73 and 0.79 + 2.85, against 0.97 + 3.54 and 0.90 + 3.92.
+So first touches of the default budget's snapshots are the likely cause. The time outside the sweeps, with compiling, was 2.3 to 2.7 s, against 2.8 to 3.0.
 
 ## What failed
 
