@@ -42,6 +42,29 @@ These are ratios to the stages before, on cached rows on a loaded Zen 4, for a c
 | Short loops | 190 | 0.93, 0.86 | 395 | 1.00, 0.94 |
 
 The search for an order is worth 2% of that in each. Prefetching lone lines had cost 2% forward, and went for all widths.
+With its products factored, and in a real sweep, the adjoint was [slower in assembly](rings-and-factors.md). So adjoints stay in Rust, and still prefetch those lines.
+
+With the multiply-adds, these are the forward steps of four models. With AVX-512, which has no assembly, the coastal one took 0.94 and 0.95 of its time. Compiling it took 1.87 s, against 1.80.
+
+| | Coastal | The suite's tracers | Its acoustic wave | `examples/shelf.py` |
+|---|---|---|---|---|
+| Alone, shared | 0.88, 0.85 | 0.93, 0.92 | 0.75, 0.79 | 0.99, 0.99 |
+
+## Beside 0.4.0
+
+Commit bf1c5741 ran in turn with the release on 32 idle cores with AVX2, with 512 MiB for each core. It has all of this version's other changes too. These are the seconds of the first pass and of the reverse.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| 181 x 181, 2,000 steps, 8 cores | 1.41 + 4.77, 1.25 + 5.10, 1.56 + 6.52 | 1.27 + 4.30, 1.28 + 4.22, 1.11 + 3.70 |
+| The main grid, 600 steps, 32 cores | 5.45 + 15.06, 4.34 + 17.17, 3.94 + 16.07 | 4.00 + 12.75, 3.73 + 13.04, 5.28 + 12.72 |
+| The suite's large shallow water, on plain ranks, medians of nine | 0.24 + 1.14 | 0.27 + 0.98 |
+| Its large WENO, the same | 0.08 + 0.25 | 0.17 + 0.35 |
+
+By the medians, the first pass has gained 1.1, which is within the runs' spread, and the reverse 1.2 to 1.3. **The aim was 2.** The misfits agreed within 4e-15.
+By count, the forward step still makes about 85 loads and stores a layer, which take 43 cycles, where it now takes 60 and took 67. So no order of its instructions gives the factor of two.
+
+Shallow water is no longer slower in all. WENO is, though all 33 functions of its kernels have the release's instructions. So the cause is outside the kernels, and we have not found it.
 
 ## What failed
 
