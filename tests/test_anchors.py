@@ -39,12 +39,11 @@ def nodes(tmp_path, monkeypatch):
         yield nodes
 
 
-def in_reverse(inputs):
+def in_reverse(inputs, **more):
     # Delays give each sweep time for many checkpoints, however fast or busy the machine is.
     where = {"cluster": "cluster.json"}
-    job = Job(
-        ask("submit", "coastal", inputs, machines=3, delays=1, **JOB, **where)["job"], **where
-    )
+    options = JOB | more | where
+    job = Job(ask("submit", "coastal", inputs, machines=3, delays=1, **options)["job"], **where)
     return job, job.checkpointed("reverse")
 
 
@@ -63,7 +62,8 @@ def test_a_second_machine_goes_silent_as_the_first_wakes(nodes, inputs, unbroken
 
 
 def test_anchors_that_are_damaged_in_every_copy_are_done_without(nodes, inputs, unbroken):
-    job, before = in_reverse(inputs)
+    # Snapshots on disk would outlive the workers, and then no anchor would be read.
+    job, before = in_reverse(inputs, disk="0")
     workers = [worker for node in nodes.values() for worker in node.workers()]
     send(workers, SIGSTOP)
     groups = {group.name for group in Path().glob("node*/store/*-*")}
