@@ -58,13 +58,14 @@ Commit bf1c5741 ran in turn with the release on 32 idle cores with AVX2, with 51
 |---|---|---|
 | 181 x 181, 2,000 steps, 8 cores | 1.41 + 4.77, 1.25 + 5.10, 1.56 + 6.52 | 1.27 + 4.30, 1.28 + 4.22, 1.11 + 3.70 |
 | The main grid, 600 steps, 32 cores | 5.45 + 15.06, 4.34 + 17.17, 3.94 + 16.07 | 4.00 + 12.75, 3.73 + 13.04, 5.28 + 12.72 |
-| The suite's large shallow water, on plain ranks, medians of nine | 0.24 + 1.14 | 0.27 + 0.98 |
+| The suite's large shallow water, medians of nine | 0.24 + 1.14 | 0.27 + 0.98 |
 | Its large WENO, the same | 0.08 + 0.25 | 0.17 + 0.35 |
 
 By the medians, the first pass has gained 1.1, which is within the runs' spread, and the reverse 1.2 to 1.3. **The aim was 2.** The misfits agreed within 4e-15.
 By count, the forward step still makes about 85 loads and stores a layer, which take 43 cycles, where it now takes 60 and took 67. So no order of its instructions gives the factor of two.
 
-Shallow water is no longer slower in all. WENO is, though all 33 functions of its kernels have the release's instructions. So the cause is outside the kernels, and we have not found it.
+Those two have periodic grids, which the release ran on plain ranks. WENO now runs on a block, and is slower there. Shallow water's plan has changed too, and it is no longer slower in all.
+Neither has been timed again on plain ranks on an idle machine. There, all 33 functions of WENO's kernels have the release's instructions, so the [earlier loss](fewer-instructions.md#what-is-next) was not in them.
 
 ## What failed
 
