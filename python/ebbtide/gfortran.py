@@ -7,6 +7,7 @@ It is otherwise the user's own text, so nothing of the tracer's reading goes int
 import ctypes
 import json
 import os
+import re
 import shutil
 import struct
 import subprocess
@@ -26,6 +27,7 @@ from ebbtide.tracing.fortran_probe import PROBE, Probe, Sighting
 
 FIRST_UNIT = 9000
 FIXED = ".f", ".for", ".f77", ".ftn"
+MODULE = re.compile(rb"^\s*module\s+(\w+)\s*(?:$|[!;])", re.IGNORECASE | re.MULTILINE)
 #: Larger files are linked into the program's folder, and not copied.
 MOST_COPIED = 1 << 26
 #: For compiling one file, and for the run.
@@ -121,6 +123,9 @@ def _build(probe: Probe, compiler: str, work: Path) -> None:
                 for statement in added.get((path.name, before), ()):
                     file.write(_continued(statement, is_fixed, (line_length or 72) - 6))
                 file.write(text + b"\n")
+        # Until a module is built, this hides any that an earlier build left beside the sources.
+        for module in MODULE.findall(b"\n".join(lines)):
+            (work / f"{module.decode().lower()}.mod").touch()
         has_macros = macros or any(text.lstrip().startswith(b"#") for text in lines)
         words = ["-x", "f95-cpp-input" if has_macros else "f95"]
         words += ["-ffixed-form" if is_fixed else "-ffree-form"]
@@ -177,9 +182,9 @@ def _run(probe: Probe, outputs: Any, work: Path) -> None:
 
 def _confine(*folders: Path | str) -> None:
     """Lets this thread and its children write only there, by Linux's Landlock. The program must not
-    replace the outputs of its real runs."""
+    replace the outputs of its real runs. Nor may it empty them, which needs no right to write."""
     libc = ctypes.CDLL(None)
-    create, add_rule, restrict, no_new_privileges, writing = 444, 445, 446, 38, 0x1FF2
+    create, add_rule, restrict, no_new_privileges, writing = 444, 445, 446, 38, 0x5FF2
     rules = libc.syscall(create, struct.pack("Q", writing), ctypes.c_size_t(8), 0)
     places = [os.open(folder, os.O_PATH) for folder in folders]
     errors = [libc.syscall(add_rule, rules, 1, struct.pack("=Qi", writing, x), 0) for x in places]

@@ -1,6 +1,7 @@
 """Fortran from Python. The language itself is compared with gfortran in crates/fortran."""
 
 import shutil
+import subprocess
 
 import numpy as np
 import pytest
@@ -221,7 +222,7 @@ POND = """\
          if (n > 5) goto 10
          wet = h(1, :) > 1.5
    10 continue
-      open (7, file='{}')
+      open (7, file='{}', status='replace')
       write (7, *) h
       end
 """
@@ -260,10 +261,28 @@ def test_a_check_compares_a_program_with_its_build(tmp_path):
     assert checked(model, inputs).verdict == "differs_from_gfortran"
 
     (kept := tmp_path / "h.txt").write_text("a real run's")
-    for output, outcome in ("h.txt", "difference"), (kept, "skipped"):
+    (tmp_path / "out").symlink_to(tmp_path)
+    for output, outcome in ("h.txt", "difference"), (kept, "skipped"), ("out/h.txt", "skipped"):
         report = checked(*pond(tmp_path, output, end=lambda variables: None))
         assert report.passed and [*report.gfortran] == [outcome]
         assert kept.read_text() == "a real run's"
+
+
+@pytest.mark.skipif(not shutil.which("gfortran"), reason="gfortran is not on the PATH")
+def test_a_check_takes_no_module_from_an_earlier_build(tmp_path):
+    main, module = tmp_path / "main.f90", tmp_path / "sea.f90"
+    main.write_text("use sea\nreal(8) :: h = 1\ndo n = 1, 3\nh = h * g\nend do\nend\n")
+    module.write_text("MODULE Sea\nreal(8), parameter :: g = 9\nend module\n")
+    subprocess.run(["gfortran", "-c", module], cwd=tmp_path, check=True)
+    module.write_text(module.read_text().replace("9", "10"))
+
+    def model(comm, inputs):
+        def add(variables):
+            eb.add_misfit(variables["h"] * inputs["x"])
+
+        eb.Fortran([main, module]).run(comm, "main.f90:3", after=add)
+
+    assert checked(model, {"x": 1.0}).gfortran == {"difference": 0}
 
 
 READER = """
