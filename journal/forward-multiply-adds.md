@@ -30,3 +30,9 @@ It takes out 17 operations a layer, but the Rust compiler then spilled more, and
 - **Reordering sums** would save two more operations a layer, and taking a factor of a quarter into a multiply-add two more. That is 2% of the instructions, and the first breaks compensated sums.
 - **Products with two uses**, such as fluxes. A cell and its neighbour would no longer see the same flux.
 - **A difference of two products, and a sum that is tested.** These cost the coastal model one operation. Without the rule, a lake at rest starts to move, and `sqrt(b * b - c * d)` can become NaN.
+
+## Why they are out again
+
+They are in the commit "Make multiply-adds in a block's forward step". A tester then wrote a lake at rest as `u - c * east + c * here`, and in two other ways. Each is exactly zero as written, and was 1e-16 on a block.
+With an upwind tie, the gradient went from 0 to 15.2 and nothing said so. The rule above knew only a direct difference of two products. Whether two products will cancel is a fact about the data, so any such rule
+guesses. **The forward step therefore rounds as it is written,** and has the bits of plain ranks again. The figures of [assembly](own-assembly.md) were taken with these multiply-adds.

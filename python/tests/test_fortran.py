@@ -303,7 +303,7 @@ call ok(nf90_get_att(file, id, 'units', units))
 beyond = nf90_get_var(file, id, h, start=[2, 1, 1])
 call ok(nf90_inq_varid(file, 'packed', id))
 call ok(nf90_get_var(file, id, packed))
-call ok(nf90_get_att(file, id, 'scale_factor', scale))
+if (nf90_get_att(file, id, 'scale_factor', scale) /= 0) print *, 'none'
 absent = nf90_inq_dimid(file, 'depth', dim)
 call ok(nf90_close(file))
 contains

@@ -17,10 +17,9 @@ mod prune;
 mod reverse;
 mod signs;
 mod splice;
-mod unrounded;
 
 pub use activity::check_rules;
-pub use emit::{Hoisted, hoist, hoist_with};
+pub use emit::{Hoisted, hoist};
 pub use loop_tests::{check_loops, tests_state};
 pub use lower::{lag, makes_choices, renumber};
 pub use powers::{Derivative, as_powers};

@@ -145,7 +145,7 @@ fn differentiated(
         windows::windows(&mut code);
         watch.traced(Pass::Windows, rank, &code)?;
 
-        let mut hoisted = adjoint::hoist_with(&code, wrt, contracts_forward(program));
+        let mut hoisted = adjoint::hoist(&code, wrt);
         watch.hoisted(Pass::Hoist, rank, &hoisted)?;
 
         adjoint::prune(&mut hoisted.main);
@@ -235,13 +235,6 @@ pub fn frame_of(program: &ClassedProgram) -> Option<&ebbtide_ir::Frame> {
         Blocks::Whole(whole) => Some(&whole.frame),
         Blocks::NotAsked | Blocks::Obstacle(_) => None,
     }
-}
-
-/// On blocks, a program with this note keeps the forward bits of plain ranks.
-pub const AS_WRITTEN: &str = "rounded as written";
-
-fn contracts_forward(program: &ClassedProgram) -> bool {
-    frame_of(program).is_some() && !program.notes.contains_key(AS_WRITTEN)
 }
 
 /// What is compiled of a program. If it has a whole-grid form, that is its only rank.

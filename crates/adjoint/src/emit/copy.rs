@@ -10,11 +10,7 @@ pub struct Names(FxHashMap<Value, Value>);
 
 impl Names {
     pub fn of(&self, value: Value) -> Value {
-        self.get(value).unwrap_or(value)
-    }
-
-    pub fn get(&self, value: Value) -> Option<Value> {
-        self.0.get(&value).copied()
+        self.0.get(&value).copied().unwrap_or(value)
     }
 
     pub fn all(&self, values: &[Value]) -> Vec<Value> {
@@ -67,11 +63,7 @@ impl Emitter {
                 names.bind(&inst.outs, &[self.write(Expression { op, args, ty }, depth)]);
             }
             Some(ty) if op.is_pure() || matches!(op, Op::Step | Op::Read { .. }) => {
-                let copy = self.expression(op, args, ty);
-                let product =
-                    self.unrounded[usize::from(types.is_none())].get(&inst.outs[0]).copied();
-                self.unrounded[1].extend(product.map(|at| (copy, at)));
-                names.bind(&inst.outs, &[copy]);
+                names.bind(&inst.outs, &[self.expression(op, args, ty)]);
             }
             stated => names.bind(&inst.outs, &self.push(op, args, stated.as_ref())),
         }

@@ -15,18 +15,11 @@ pub struct Hoisted {
 
 /// It is prepared for a gradient with respect to the inputs in `wrt`, if there are any.
 pub fn hoist(rank: &RankProgram, wrt: &[&str]) -> Hoisted {
-    hoist_with(rank, wrt, false)
-}
-
-/// Only a whole-grid program may get `multiply_adds`. On a rank, the choice would depend on its tile.
-pub fn hoist_with(rank: &RankProgram, wrt: &[&str], multiply_adds: bool) -> Hoisted {
     let rescaled = crate::limiters::rescaled(rank);
     let rank = rescaled.as_ref().unwrap_or(rank);
-    let unrounded = if multiply_adds { crate::unrounded::choose(rank) } else { Default::default() };
     let powers = (!wrt.is_empty()).then(|| as_powers(rank, Derivative::Gradient)).flatten();
     let rank = powers.as_ref().unwrap_or(rank);
     let mut emitter = Emitter::new(&rank.tables);
-    emitter.unrounded[0] = unrounded;
     if !wrt.is_empty() {
         emitter.pinned = super::pinned::pinned(&rank.main, wrt);
     }

@@ -12,9 +12,8 @@ mod pinned;
 
 pub use copy::Names;
 pub use expression::Expression;
-pub use hoist::{Hoisted, hoist, hoist_with};
+pub use hoist::{Hoisted, hoist};
 
-use crate::unrounded::Unrounded;
 use ebbtide_ir::{
     Binary, Block, DType, Inst, Op, Reduction, Site, Tables, Type, Unary, Value, output_types,
 };
@@ -67,8 +66,6 @@ pub struct Emitter {
     scopes: Vec<Scope>,
     /// The values of the program that is being copied which must stay in place.
     pinned: FxHashSet<Value>,
-    /// Those of the program that is being copied, and then its own.
-    pub unrounded: [Unrounded; 2],
 }
 
 impl Emitter {
@@ -76,8 +73,8 @@ impl Emitter {
     pub fn new(Tables { sites, bounds, sections, .. }: &Tables) -> Self {
         let (sites, bounds, sections) = (sites.clone(), bounds.clone(), sections.clone());
         let tables = Tables { types: Vec::new(), sites, bounds, sections };
-        let (site, facts, scopes, pinned, unrounded) = Default::default();
-        Self { tables, site, facts, scopes, pinned, unrounded }
+        let (site, facts, scopes, pinned) = Default::default();
+        Self { tables, site, facts, scopes, pinned }
     }
 
     pub fn literal(&self, value: Value) -> Option<f64> {

@@ -11,7 +11,6 @@ pub use renumber::renumber;
 
 use crate::emit::{Emitter, Hoisted, Names};
 use crate::prune::prune;
-use crate::unrounded::contract;
 use ebbtide_ir::{Block, DType, Inst, Op, Phase, Site, Sweeps, Type, Value};
 use rustc_hash::FxHashSet;
 
@@ -38,7 +37,6 @@ pub fn lower(
         hoisted = reverse(&mut emitter, position, phase);
         needed.extend(&phase.initial);
         for block in Sweeps::blocks_mut(std::slice::from_mut(phase)) {
-            contract(block, &emitter.unrounded[1], &mut Default::default());
             erase_derivative_marks(block, &mut Names::default(), false);
             prune(block);
             needed.extend(block.captures());

@@ -35,11 +35,6 @@ pub fn sum_by_parts(step: &mut Block, tables: &mut Tables, mut times: Times) {
     step.insts = this.writer.insts;
 }
 
-/// The operands that a sum only adds.
-fn terms(inst: &Inst) -> &[Value] {
-    &inst.args[if matches!(inst.op, Op::MulAdd { .. }) { 2 } else { 0 }..]
-}
-
 /// A forward value, and what it is multiplied by.
 #[derive(Clone, Copy)]
 struct Part {
@@ -82,10 +77,9 @@ impl ByParts<'_> {
         let is_linear = match inst.op {
             Op::Binary(Binary::Add | Binary::Sub) => true,
             Op::Cumsum { axis, .. } => axis + 3 == tables[value].shape.len(),
-            Op::MulAdd { scaled, .. } => !scaled,
             _ => false,
         };
-        let are_alike = terms(inst).iter().all(|&arg| tables[arg] == tables[value]);
+        let are_alike = inst.args.iter().all(|&arg| tables[arg] == tables[value]);
         (is_linear && are_alike && tables[value].dtype == DType::Float).then_some(inst)
     }
 
@@ -94,7 +88,7 @@ impl ByParts<'_> {
         let inst = self.linear(value)?;
         match inst.op {
             Op::Cumsum { reverse, .. } => Some(reverse),
-            _ => terms(inst).iter().find_map(|&arg| self.way(arg, depth.checked_sub(1)?)),
+            _ => inst.args.iter().find_map(|&arg| self.way(arg, depth.checked_sub(1)?)),
         }
     }
 
@@ -124,10 +118,7 @@ impl ByParts<'_> {
             return parts.push(part);
         };
         let (is_sum, tables) = (self.way(part.source, DEPTH).is_some(), &self.writer.tables);
-        // A layer's own share, as in the midpoint rule.
-        let is_share =
-            |&at: &usize| tables[args[at]] == tables[part.source] && !tables[args[1 - at]].is_field;
-        let share = if args.len() > 1 { (0..2).find(is_share) } else { None };
+        let is_field = |at: usize| tables[args[at]] == tables[part.source];
         match *op {
             Op::Cumsum { reverse, .. } if is_sum => {
                 let weight = self.running(part.weight, !reverse);
@@ -138,16 +129,11 @@ impl ByParts<'_> {
                 let is_negative = part.is_negative != (f == Binary::Sub);
                 self.transpose(Part { source: args[1], is_negative, ..part }, parts);
             }
-            Op::MulAdd { negates_product, negates_addend, .. }
-                if is_sum && let Some(at) = share =>
+            // A layer's own share, as in the midpoint rule.
+            Op::Binary(Binary::Mul)
+                if let Some(at) =
+                    (0..2).find(|&at| is_field(at) && !tables[args[1 - at]].is_field) =>
             {
-                let is_negative = part.is_negative != negates_addend;
-                self.transpose(Part { source: args[2], is_negative, ..part }, parts);
-                let weight = self.writer.binary(Binary::Scale, part.weight, args[1 - at]);
-                let is_negative = part.is_negative != negates_product;
-                parts.push(Part { source: args[at], weight, is_negative });
-            }
-            Op::Binary(Binary::Mul) if let Some(at) = share => {
                 let weight = self.writer.binary(Binary::Scale, part.weight, args[1 - at]);
                 parts.push(Part { source: args[at], weight, ..part });
             }

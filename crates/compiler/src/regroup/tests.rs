@@ -27,11 +27,6 @@ fn step_of(sweeps: &Sweeps) -> &Block {
 fn pressure(rng: &mut Rng, b: &mut Builder, state: Value) -> Built<Value> {
     let (running, number) = (b.cumsum(state, 0, rng.bool())?, b.float(2.0));
     let own = [state, b.binary(Binary::Mul, number, state)?, b.binary(Binary::Mul, state, state)?];
-    if rng.bool() {
-        let op =
-            Op::MulAdd { negates_product: rng.bool(), negates_addend: rng.bool(), scaled: false };
-        return Ok(b.infer(op, &[[number, state][rng.usize(..2)], state, running], None)?[0]);
-    }
     let mut sides = [running, own[rng.usize(..3)]];
     rng.shuffle(&mut sides);
     b.binary(if rng.bool() { Binary::Add } else { Binary::Sub }, sides[0], sides[1])

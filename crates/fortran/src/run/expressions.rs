@@ -283,6 +283,7 @@ impl Machine {
                 None => {
                     self.procedure(&self.scope(), &last.name).is_some()
                         || !self.specifics(&last.name).is_empty()
+                        || last.name.starts_with("nf90_") && &*last.name != "nf90_strerror"
                 }
             },
             Some((last, _)) => {

@@ -137,7 +137,7 @@ impl Arguments<'_> {
             let stride = at(&strides, axis).unwrap_or(1);
             require!(stride > 0 && count >= 0, "a stride or a count is out of range");
             match start + (count - 1).max(0).saturating_mul(stride) < extent as i64 {
-                _ if !(0..=extent as i64).contains(&start) => Err(BAD_START),
+                _ if !(0..extent as i64 + i64::from(count == 0)).contains(&start) => Err(BAD_START),
                 false if count > 0 => Err(BAD_COUNT),
                 _ => Ok([start, count, stride].map(|number| number as usize)),
             }

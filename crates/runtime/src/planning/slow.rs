@@ -27,9 +27,7 @@ const LEAST_EXCHANGES: usize = 4;
 /// The first line at which a whole-grid program would be slower than its ranks' own.
 pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String> {
     let (inputs, blocks) = (inputs.clone(), blocks.clone());
-    // Operations are counted as plain ranks would make them.
-    let notes = [(ebbtide_compiler::AS_WRITTEN.into(), "".into())].into();
-    let program = ClassedProgram { inputs, blocks, notes, ..ClassedProgram::default() };
+    let program = ClassedProgram { inputs, blocks, ..ClassedProgram::default() };
     let frame = frame_of(&program)?;
     let Blocks::Whole(whole) = &program.blocks else { return None };
     if let Some(line) = mostly_padding(whole) {

@@ -15,7 +15,6 @@ mod inner_loops;
 mod inputs;
 mod messages;
 mod models;
-mod multiply_adds;
 mod non_finite;
 mod parcels;
 mod payloads;
