@@ -16,6 +16,7 @@
 8. **Less work, and cheap losses.** What do quicker kernels and narrower margins gain there, what do copies of snapshots cost on real links, and what does a destroyed machine then add in each pass?
 9. **Robbed cores.** Does a host rob all of a machine's cores alike, or a few of them for a while? Do the others lose less if some halt? A block could then rest its robbed cores, and keep its cells.
    About one machine in six is robbed at a time, so 24 that only spin for a minute should show it.
+10. **The verdict again.** What does the whole job now take, three times and beside 0.4.0? What do the copies of snapshots cost, and what does a machine that is really destroyed add, with a spare and with none?
 
 ## 0.4.0 on 32 machines
 
