@@ -1,5 +1,7 @@
 # Multiply-adds in the forward step
 
+They were built, and [removed again](#why-they-are-out-again).
+
 ## The problem
 
 The coastal model's forward step had 117 operations a layer, and a hand-written one 95. [Earlier work](fewer-instructions.md) left them, to keep a block's forward bits equal to those of plain ranks.

@@ -5,6 +5,8 @@
 With AVX2 the coastal model's forward stages took 236 instructions for a vector and a layer, of which 137 were arithmetic or shuffles. Most real machines have only AVX2.
 In the main loop, the Rust compiler broadcast ten constants in every layer, and kept five of its seven carries on the stack.
 
+The figures here were taken with multiply-adds in the forward step, which [have since been removed](forward-multiply-adds.md#why-they-are-out-again).
+
 ## What limits a loop
 
 That loop, of 128 instructions, ran by itself on 32 idle Zen 3 cores, with parts taken out. These are nanoseconds for a layer, and a cycle is 0.31.
@@ -64,7 +66,8 @@ Commit bf1c5741 ran in turn with the release on 32 idle cores with AVX2, with 51
 By the medians, the first pass has gained 1.1, which is within the runs' spread, and the reverse 1.2 to 1.3. **The aim was 2.** The misfits agreed within 4e-15.
 By count, the forward step still makes about 85 loads and stores a layer, which take 43 cycles, where it now takes 60 and took 67. So no order of its instructions gives the factor of two.
 
-Those two have periodic grids, which the release ran on plain ranks. WENO now runs on a block, and is slower there. Shallow water's plan has changed too, and it is no longer slower in all.
+Those two have periodic grids, which the release ran on plain ranks. At that commit WENO ran on a block, and was slower there. Shallow water's plan had changed too, and it was no longer slower in all.
+Such simple periodic steps [are on plain ranks again](periodic-grids.md#what-it-gains).
 Neither has been timed again on plain ranks on an idle machine. There, all 33 functions of WENO's kernels have the release's instructions, so the [earlier loss](fewer-instructions.md#what-is-next) was not in them.
 
 ## What failed

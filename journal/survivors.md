@@ -98,7 +98,7 @@ lead added its rest to that wait, which is about 2 s in the main job's reverse p
    Sending them evenly, at a rate that queues no halo, might halve that.
 3. **Starting.** A block fetches the first piece of each shard in turn, for the fixed part and again for the rest. Its node could fetch them all while the worker starts. The store also repairs the lost
    machine's anchors at full speed just then, over the links of its two neighbours.
-4. **The controllers' leader** still takes 4 to 5.5 s to be missed.
+4. **The controllers' leader** took 4 to 5.5 s to be missed. [From a loss to the next step](restarts.md) has what became of this, and of the two before it.
 5. **Only the lost area** was to be swept, by a block that had its neighbours' logs of what they sent. That [lost to copies of the snapshots](snapshots-with-a-partner.md), with which nothing is swept.
    Early sweeps stay, for a job with no spare and for snapshots that are gone.
 6. **A notice in under 1 s** needs no new epoch. A machine's cells could go by a slid cut, but the epoch must then outlive one of its seats.
