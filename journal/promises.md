@@ -60,7 +60,7 @@ The list names the wrong evidence, or none, for five promises.
 
 ## The first list
 
-As of commit 282d52d. Ids are stable: never renumber, and strike a row out only if the user's brief allows it.
+As of commit 282d52d. Ids are stable: never renumber, and strike a row out only if the founding requirements allow it.
 *Brief* and *Design* are what the project set out to do, and other sources are pages of `docs/` with their heading.
 In the last column, a `name` is a rule that judges a history of requests, recorded while nodes fail under load.
 Other entries are the repository's own tests. **None** means that nothing judges the promise.
@@ -170,11 +170,11 @@ Other entries are the repository's own tests. **None** means that nothing judges
 | U3 | A node refuses a folder that a newer version has used, and leaves it alone. | The same | None | tests/test_storage_errors.py |
 | U4 | Nodes of different versions do not talk to each other. | The same | None | **None** |
 
-## Where the manual takes back or weakens the brief
+## Where the manual takes back or weakens the requirements
 
-A caveat is no licence: the brief's promise stands, and each of these is a debt.
+A caveat is no licence: the required promise stands, and each of these is a debt.
 
-| Id | The brief or the design says | The manual says | Source |
+| Id | The requirements say | The manual says | Source |
 |---|---|---|---|
 | W1 | A job resumes from its last durable checkpoint (R2). | Two disks lost at once, or two holders away for 2 to 30 minutes, send it back, at worst to its inputs. Full disks shed all but the newest. | cluster.md, What is promised; What is not |
 | W2 | It may be delayed (R1), and recomputation stays near 5 times (D5). | A loss costs every snapshot, and repeats take no checkpoints. The journal admits that a job can stall for ever while faults come faster than it can repeat its way. The manual does not. | cluster.md, What is not; journal/fault-check.md |

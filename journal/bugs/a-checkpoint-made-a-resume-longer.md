@@ -2,7 +2,7 @@
 
 **How it showed.** `a_resumed_reversal_saves_the_states_that_it_makes_again` failed in one of 30 runs, with 609 repeats where 606 were made with no checkpoints to read.
 
-**Found by** the developer of jobs, in a run of the runtime's tests.
+**Found by** a developer, in a run of the runtime's tests.
 
 **Cause.** A state that was loaded stayed on the stack, however early it was, and left all later steps a snapshot short. Timing decides which states that test saves. With two snapshots and
 100 steps, two such states turned 845 repeats into 1,788.

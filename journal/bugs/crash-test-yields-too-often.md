@@ -1,6 +1,6 @@
 # A random program's run through crashes timed out on a busy machine
 
-**How it showed.** Seed 90 failed once with "through crashes: timed out", at a load of 600, and passed 45 times alone. **Found by** the developer of the adjoint.
+**How it showed.** Seed 90 failed once with "through crashes: timed out", at a load of 600, and passed 45 times alone. **Found by** a developer.
 
 **Cause.** The test steps its workers at random on one thread, and yielded whenever the one that it picked was idle, though another could move. That seed yielded
 269,000 times. Alone that took 0.2 s, but beside three busy processes on one core a yield took 7.5 ms. We did not see the timeout again ourselves, so this is the likely cause, and not a proved one.

@@ -3,7 +3,7 @@
 **Seen.** After five minutes without a leader, a node gave users whatever its transcript listed. After a cut of a second that ended as the
 controllers died, it did so at once.
 
-**Who found it.** The first was a known cost of serving results with no leader. The developer of clusters found the second while fixing it.
+**Who found it.** The first was a known cost of serving results with no leader. A developer found the second while fixing it.
 
 **Cause.** A long silence was taken for a loss of the controllers. Closed ports were taken to show that nothing had been missed before they closed.
 

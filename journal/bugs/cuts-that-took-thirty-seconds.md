@@ -3,7 +3,7 @@
 **How it showed.** A machine that could not reach the holders of a job's inputs was left after 30 s or more. A cut between the taking of a
 worker's call and the answer to its greeting took 32 s. A cut from the node that compiled for a lead would have taken 15 minutes.
 
-**Found by** the review of 282d52d that listed the known bugs. The developer of jobs read the last from the code.
+**Found by** the review of 282d52d that listed the known bugs. A developer read the last from the code.
 
 **Cause.** Each wait had one limit, which had to be long enough for a busy disk, worker or compiler.
 

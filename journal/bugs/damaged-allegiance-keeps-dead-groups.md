@@ -2,7 +2,7 @@
 
 **Seen.** A bit flipped in a node's `store/allegiance`, and later another in its log. After its restart it kept two dead checkpoints for good.
 
-**Who found it.** The developer of clusters, in seed 42 of the simulation's storm.
+**Who found it.** A developer, in seed 42 of the simulation's storm.
 
 **Cause.** The file was read only at a start. With both copies of its ledger's id gone, the node marked all that it held as inherited.
 

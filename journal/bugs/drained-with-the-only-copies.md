@@ -11,7 +11,7 @@ were also saved onto drained machines.
 that stay have everything, or all that stay if those are fewer. It waits for nodes that are down or full.
 
 **What went wrong.** Writers skipped drained nodes but still counted them when they chose how many copies to
-require, so draining one machine of two stopped the other. The tester of clusters found that. A drain also waited for ever
+require, so draining one machine of two stopped the other. A tester found that. A drain also waited for ever
 for a third copy on a full disk. Once it no longer did, seed 4 of `full drain` showed a machine that stayed drained after its
 heirs had been drained too. It now counts as draining again while it has a chunk with under two copies elsewhere.
 

@@ -13,7 +13,7 @@ at 1e-200. So did 282d52d. **Found by** a tester of the fixes for [such tails](t
 
 **Fix.** `faint.rs` does so where a divisor is above 1e80 and its quotient below 1e-80, and likewise for a negative power and `arctan`. The operations' own rules take it back to the quotients that made
 the divisor huge. It enters only values whose every use leads to such a divisor: in `r / (1 + r)` two faint terms cancel, and saving one alone would spoil a slope that is right.
-`arctan2` had lost its slopes above 1e154, and now scales its sides first. The developer of the adjoint found that by reading.
+`arctan2` had lost its slopes above 1e154, and now scales its sides first. A developer found that by reading.
 
 **What failed.** At first the cotangent's own size was not tested. One that was huge, as in `(1 / (1 + 1 / x)) / x`, overflowed, and 9 of the formulas below failed that had not.
 A lifted cotangent also became infinite at a root of zero, where a faint one counts as zero. It is now dropped there.

@@ -12,5 +12,5 @@ for a job that was accepted, and the roomiest disk's for one that went straight 
 
 **Test.** The simulation's scene `cramped disk`. **Cost.** A lead's refusal takes two plans.
 
-The tester of clusters also saw a job that no budget fits being accepted by a node whose disk was full. A full disk now excuses a refusal only if room would
+A tester also saw a job that no budget fits being accepted by a node whose disk was full. A full disk now excuses a refusal only if room would
 end it: `test_a_full_disk_lets_no_job_in_that_cannot_fit`.

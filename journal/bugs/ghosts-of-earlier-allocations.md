@@ -2,7 +2,7 @@
 
 **How it showed.** In a Slurm folder that had been used before, a job too large for its machines was not refused. It waited until the allocation ended.
 
-**Found by** the tester of clusters.
+**Found by** a tester.
 
 **Cause.** A shared folder's nodes are new at each start, so earlier ones stay in the ledger as down for a day, and their memory counted as that of machines which may return.
 

@@ -1,6 +1,6 @@
 # The interpreter blamed an infinity that a mask had dropped
 
-**How it showed.** A root at zero failed a gradient. Kernels named its line and cell, but the interpreter named a masked division on land. **Found by** the developer of the adjoint.
+**How it showed.** A root at zero failed a gradient. Kernels named its line and cell, but the interpreter named a masked division on land. **Found by** a developer.
 
 **Cause.** A kernel shows only the infinities that reach its outputs. The interpreter noted every one, and named the first.
 

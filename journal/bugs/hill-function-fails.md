@@ -15,7 +15,7 @@
 that is written only where a pole passes through a power, a root, a product or an exponential. It is a selection on the mark, so a quick kernel leaves it out.
 
 **A second bug.** A zero of an order below 1 that an infinity had made, such as `1 / sqrt(1 + 1 / x)` or `1 / log(x)`, got no mark if it was then squared. The
-slope was 0 with no kink, also at 282d52d. It now counts a kink, as `sqrt(x)**2` does. **Found by** the developer of the adjoint, while checking the proof.
+slope was 0 with no kink, also at 282d52d. It now counts a kink, as `sqrt(x)**2` does. **Found by** a developer, while checking the proof.
 
 **What failed.** At first an infinite order meant both a constant and `exp(1 / x)`, so a logarithm of the latter was proved flat. A tester of the fix found that, and that the zero `exp(-1 / x)` dropped a
 logarithm's mark, as it had before.

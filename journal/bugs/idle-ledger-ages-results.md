@@ -3,7 +3,7 @@
 **Seen.** A ledger with no changes of its own took in one that had run for less time. A result that had just been saved there passed its retention at once,
 and was deleted. It takes two groups of controllers that lead apart, of which the idle one has run for longer by the retention.
 
-**Who found it.** The developer of clusters, from a lead.
+**Who found it.** A developer, from a lead.
 
 **Cause.** A ledger that was only behind took the other's claims as they were, and kept its own longer running time.
 

@@ -11,5 +11,5 @@ machine looked like a straggler began the count again.
 
 **Test.** `gale`. **Cost.** A job with many recoveries may move to a machine that keeps failing after 70 s, where it waited longer.
 
-**It showed again** in `gale`, for the developer of clusters. A window does not end during a checkpoint, and on slow machines each lasted for 44 to 153 s in
+**It showed again** in `gale`, for a developer. A window does not end during a checkpoint, and on slow machines each lasted for 44 to 153 s in
 place of 5, so the job waited 1,176 s. The wait is now timed by the clock.

@@ -4,7 +4,7 @@
 of a fixed length ran in. So did a line of fields that was first filled with short messages, if its waits named no tag. With snapshots on
 disk the job ran, but states outgrew their slots, so it repeated more than `--max-recompute` allows.
 
-**Found by** the review of 282d52d that listed the known bugs. The developer of jobs found the slots while fixing it.
+**Found by** the review of 282d52d that listed the known bugs. A developer found the slots while fixing it.
 
 **Cause.** The plan gave snapshots all the room that the program did not show a need for, and the stop counted as the model's failure.
 

@@ -3,7 +3,7 @@
 **Seen.** One life of a ledger lifted a retention, and the other changed some other limit of the same user. The merged ledger had the retention
 again, and would have deleted results by it.
 
-**Who found it.** The tester of operators' acts, from the code.
+**Who found it.** A tester, from the code.
 
 **Cause.** Where both had changed the limits, each limit that was set in ours won, whether or not it was the one that had changed.
 

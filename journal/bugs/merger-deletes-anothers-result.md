@@ -3,7 +3,7 @@
 **Seen.** A lone controller was restored from a backup, and started alone. Bob was given a result that Ada had removed since
 the backup. When the other machines came up, it was deleted.
 
-**Who found it.** The tester of the store, in the first form of the [transcripts](../transcripts.md).
+**Who found it.** A tester, in the first form of the [transcripts](../transcripts.md).
 
 **Cause.** A burial in either ledger beat every claim, so that no dead group would ever be revived.
 

@@ -3,7 +3,7 @@
 **Seen.** A firewall reset a node's links to two controllers, and the third was killed. The two elected a leader, which removed a result, and the
 node went on serving it to its owner.
 
-**Who found it.** A tester of clusters. The developer of clusters found the case of a firewall that lets the leader's calls through.
+**Who found it.** A tester of clusters. A developer found the case of a firewall that lets the leader's calls through.
 
 **Cause.** One controller that had hung up made every closed port count as a dead process. The node had a live connection only to the leader,
 so it had no evidence of the others.

@@ -3,7 +3,7 @@
 **How it showed.** A swapped halo gave a result if any other term had `own=True`. Four ranks that took four of an ensemble's eight rows gave one too, where
 282d52d refused them.
 
-**Found by** the developer of the comparison, who listed both as known issues.
+**Found by** a developer, who listed both as known issues.
 
 **Cause.** An own term has no counterpart on fewer ranks, so no reference was made. Nor was one if fewer ranks read fewer rows.
 

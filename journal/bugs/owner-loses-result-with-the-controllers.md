@@ -2,7 +2,7 @@
 
 **Seen.** With two of three nodes destroyed, an owner could not fetch her result from the third. Past 250 nodes, nobody could.
 
-**Who found it.** The review of 282d52d that listed the known bugs. The tester of clusters found that the fix for unreadable pages
+**Who found it.** The review of 282d52d that listed the known bugs. A tester found that the fix for unreadable pages
 had also taken the operator's search by label away for results on a lost page.
 
 **Cause.** Only the leader knew whose a result was. In a large cluster, a node waited for the leader for longer than the client waited for the node.

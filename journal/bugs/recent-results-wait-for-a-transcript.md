@@ -2,7 +2,7 @@
 
 **Seen.** With one of three controllers drained and the leader dead, results of the last five minutes could not be fetched.
 
-**Who found it.** The tester of the store, in the first form of the [transcripts](../transcripts.md).
+**Who found it.** A tester, in the first form of the [transcripts](../transcripts.md).
 
 **Cause.** A new leader does not know how far the last one's transcript went, and waited for two copies of its own.
 

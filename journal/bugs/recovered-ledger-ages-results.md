@@ -4,7 +4,7 @@
 for a week in all forgot a job that had just been interrupted, and its checkpoints. A result that was saved on a restored
 ledger also got an earlier date once the newer transcript came.
 
-**Who found it.** The tester of operators' acts.
+**Who found it.** A tester.
 
 **Cause.** A new ledger's stamps start at the date, while the old one's had stood still whenever the cluster was stopped. A merger goes on
 from the later stamp, and ages were differences of stamps.

@@ -2,7 +2,7 @@
 
 **Seen.** A backup held a running job. Its user was then revoked and given a new file. After the folders were put back, the job was cancelled.
 
-**Who found it.** The tester of operators' acts.
+**Who found it.** A tester.
 
 **Cause.** A ledger that gets a revocation back cancels what void tokens have brought in meanwhile. It took all of that token's jobs for such.
 

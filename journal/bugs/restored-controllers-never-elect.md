@@ -2,7 +2,7 @@
 
 **Seen.** All three controllers were put back from one backup while a fourth node ran on. There was never a leader, and no log said why.
 
-**Who found it.** The tester of operators' acts.
+**Who found it.** A tester.
 
 **Cause.** A restarted controller votes for no log that lacks an entry which any node has heard to be committed. Here no log had it.
 

@@ -2,7 +2,7 @@
 
 **Seen.** It was refused if it was run within a second of the loss, and the controller that was left had been the leader.
 
-**Who found it.** The tester of operators' acts.
+**Who found it.** A tester.
 
 **Cause.** That leader still answered the heartbeats that it was holding, and the wait before `salvage` asks the nodes did not allow for that.
 

@@ -3,7 +3,7 @@
 **Seen.** A salvaged node was paused while the controllers came back and removed a result. With their disks full, it served that result when
 it woke. The operator also got a removed result from a node that was cut off, though the client could reach the leader.
 
-**Who found it.** The developer of clusters, from a lead. The operator's case was a known issue.
+**Who found it.** A developer, from a lead. The operator's case was a known issue.
 
 **Cause.** Only a newer transcript could tell such a node of a removal, and full disks take none. The client took the first answer.
 

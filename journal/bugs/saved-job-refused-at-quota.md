@@ -2,7 +2,7 @@
 
 **Seen.** Once its inputs had expired, asking for a saved job again was refused for the quota, though it would have stored nothing.
 
-**Who found it.** The developer of clusters, from a lead.
+**Who found it.** A developer, from a lead.
 
 **Cause.** A submission needed all its uploads, and reserving them counts against the quota.
 

@@ -3,7 +3,7 @@
 **Seen.** A program noted each label that it looked at as a list, and labels had since gained a
 field. No release had this.
 
-**Found by.** The developer of the readers, while adding another field.
+**Found by.** A developer, while adding another field.
 
 **Cause.** The whole label was noted, with what only results need.
 

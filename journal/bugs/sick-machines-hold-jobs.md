@@ -26,7 +26,7 @@ The trial write is not synced, so a disk that is only busy passes.
 **Cost.** A file is made every 2 s on each node, and less often in a large cluster. A bug is reported after three attempts, and not one. A machine that is cut off from the store
 in silence was [left late](cuts-that-took-thirty-seconds.md).
 
-**What failed.** The tester of jobs found that all three tries could go to one faulty machine while the sound one restarted. A machine's further errors now
+**What failed.** A tester found that all three tries could go to one faulty machine while the sound one restarted. A machine's further errors now
 do not count while another member is untried, for 60 attempts. The scene `one opinion` has it.
 
 That tester also found that a job which fits no machine waited for a sick one, and was never refused. While one is sick, every submission is now planned as it is

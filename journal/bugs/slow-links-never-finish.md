@@ -3,7 +3,7 @@
 **Seen.** At 1 MiB/s, four inputs of 8 MiB were each dropped after 24 s and sent again, for 30 minutes. A user with a quota could also lose an
 upload that was still on its way after 30 s, to another job.
 
-**Who found it.** The tester of clients found the first. The developer of clusters found the second, from a lead.
+**Who found it.** A tester found the first. A developer found the second, from a lead.
 
 **Cause.** The client gave a whole transfer 20 s, and a second for each 2 MiB. The ledger counted an upload's age from its reservation.
 

@@ -20,6 +20,6 @@ in the controller, and the simulation's scene `steady faults`. The random progra
 **What failed.** Taking every checkpoint that fell among repeats made `squall` slower: 2 of 8 seeds failed, where none of 5 had.
 Most were taken a few steps before one that would have saved the reversed steps too.
 
-The tester of jobs then found that the fix could spoil later checkpoints. They shared the fixed parts of the epoch's first, which a full disk shed if it was among
+A tester then found that the fix could spoil later checkpoints. They shared the fixed parts of the epoch's first, which a full disk shed if it was among
 repeats, so the next loss sent the job back to its inputs. Nothing is now shared from such a checkpoint, and each writes its fixed parts until the epoch has another.
 The scene `shed repeats` has it.

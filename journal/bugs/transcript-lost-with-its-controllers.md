@@ -2,7 +2,7 @@
 
 **Seen.** `salvage` said that it had worked, and every owner got 503. The results' chunks were there, and so were two controllers.
 
-**Who found it.** The tester of operators' acts.
+**Who found it.** A tester.
 
 **Cause.** A node with no leader knew owners only from the transcript, whose three copies were on the lost machines.
 

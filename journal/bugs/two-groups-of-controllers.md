@@ -3,7 +3,7 @@
 **Seen.** One controller was replaced while it was off, and a second was replaced and then put back from a backup. The two were a majority of
 the first controllers, and elected a leader beside that of the present ones.
 
-**Who found it.** The tester of operators' acts.
+**Who found it.** A tester.
 
 **Cause.** A parted log was settled only when one group's leader happened to call a controller of the other.
 

@@ -3,7 +3,7 @@
 **Seen.** The log had two lives, as in [the earlier bug](two-lives-share-a-term.md), and the date went back between them. When the witness
 returned, no job was saved again in 18 of 72 simulated runs. With one controller of each life left, no result was served in 8 of 12.
 
-**Who found it.** The author of the earlier fix read it from the code, and expected the ledgers to differ. The developer of clusters
+**Who found it.** The author of the earlier fix read it from the code, and expected the ledgers to differ. A developer
 wrote the scenes. No run showed two ledgers, only clusters that had stopped.
 
 **Cause.** The earlier fix had the witness yield to a majority, and gave the later life the higher term by the date. With the terms the other

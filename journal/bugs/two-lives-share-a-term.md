@@ -3,7 +3,7 @@
 **Seen.** A lone controller was restored from a backup, and worked for a while before the others returned. They then deleted the pages and
 inputs of its first life. With three controllers, an old disk left their ledgers different for good, so results came and went with the leader.
 
-**Who found it.** The tester of the store, in the first form of the [transcripts](../transcripts.md).
+**Who found it.** A tester, in the first form of the [transcripts](../transcripts.md).
 
 **Cause.** A restored controller used the same terms and indices again, so nobody could see that entries had been forgotten. A witness kept what
 it had applied of the first life, or overwrote what the others had applied of the second.

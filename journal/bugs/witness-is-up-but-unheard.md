@@ -3,7 +3,7 @@
 **Seen.** A lone controller was wiped while most of its members were off. When they were listed as up again, an owner was still told that there
 was no such job, in one of two runs on real processes.
 
-**Who found it.** The developer of clusters, with a new test of that case.
+**Who found it.** A developer, with a new test of that case.
 
 **Cause.** A node told of its transcripts only in its round of upkeep, after it had joined.
 
