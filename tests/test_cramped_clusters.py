@@ -165,7 +165,7 @@ def groups(disks):
             for file in folder.glob("[0-9a-f]*"):
                 files[folder.name] |= {file.name: file.stat().st_size}
     lines = [it for log in Path().glob("boot*.log") for it in log.read_text().split("\n")[:-1]]
-    events = [json.loads(line) for line in lines if '"epoch"' in line]
+    events = [json.loads(line) for line in lines if '"epoch"' in line and '"job"' in line]
     jobs = {f"{it['epoch']:x}": it["job"] for it in events}
     return [
         Group(jobs.get(name.split("-")[0]), name.endswith("f" * 16), list(sizes.values()))
