@@ -67,7 +67,14 @@ def stuck_recovering(job, before):
         waits = status["recoveries"] > before["recoveries"] and status["stage"] == "queued"
         return waits and "cannot read" in str(status["note"])
 
-    return job.until(stuck, "a recovery that cannot read")
+    # While no store can be read, the checkpoint may be set aside, and the status then has none.
+    status = job.until(stuck, "a recovery that cannot read")
+    return status | {"checkpoint": status["checkpoint"] or before["checkpoint"]}
+
+
+def resumed_after(job, stuck, without=None):
+    job.until(lambda status: "is kept" not in str(status["note"]), "the checkpoint's return")
+    return job.resumed(stuck, without)
 
 
 def stuck_saving(job):
@@ -103,7 +110,7 @@ def test_losing_a_machine(start_cluster, inputs, unbroken, victim, number):
             strike(cluster.nodes[before["nodes"][0]].workers(), SIGKILL)
             stuck = stuck_recovering(job, before)
             lost = until_resumed.enter_context(hit(before))
-        assert job.resumed(stuck, without=lost)["machines"] == 2
+        assert resumed_after(job, stuck, without=lost)["machines"] == 2
 
     with ExitStack() as until_saved:
         with cluster.one_store_left():
@@ -183,7 +190,7 @@ def test_losing_the_client(start_cluster, desk, inputs, unbroken, number):
             strike(workers(cluster.folder), SIGKILL)
             stuck = stuck_recovering(job, before)
             clients[-1].send_signal(number)
-        job.resumed(stuck)
+        resumed_after(job, stuck)
         clients.append(attach())
         with cluster.one_store_left():
             stuck_saving(job)
