@@ -56,10 +56,12 @@ def test_a_node_takes_no_call_from_a_member_of_another_version(cluster, tmp_path
             answer = link.makefile("rb")
             return answer.read(int.from_bytes(answer.read(8), "little"))
 
-    # A message starts with one byte for its format, and four for its engine.
-    own = call(bytes(5))[:5]
-    assert b"unreadable data" in call(own)
-    for at in 0, 1:
-        other = bytearray(own)
-        other[at] ^= 1
-        assert b"another version" in call(other)
+    # A message starts with a mark, which earlier releases lack, and then its version.
+    mark, own = call(bytes(5))[:2]
+    assert b"unreadable data" in call(bytes([mark, own]))
+    for other, age in [
+        ((mark - 1, own), b"too old a"),
+        ((mark, 1), b"too old a"),
+        ((mark, own + 1), b"a newer"),
+    ]:
+        assert age + b" version" in call(bytes(other))
