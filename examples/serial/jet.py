@@ -25,6 +25,21 @@ def carried(q, flow, y, x, gate=1.0):
     return flow * jnp.where(flow > 0, q + limited, at(q, y, x) - limited)
 
 
+def tridiagonal(*bands):
+    """JAX's own solver can deadlock if two of them run at once on two cores."""
+
+    def down(above, row):
+        lower, diagonal, upper, right = row
+        pivot = diagonal - lower * above[0]
+        return ((upper / pivot, (right - lower * above[1]) / pivot),) * 2
+
+    def up(below, row):
+        return (row[1] - row[0] * below,) * 2
+
+    zero = jnp.zeros_like(bands[0][0])
+    return jax.lax.scan(up, zero, jax.lax.scan(down, (zero, zero), bands)[1], reverse=True)[1]
+
+
 def misfit(inputs):
     layers, ny, nx = inputs["heat"].shape
     turning, wind, mixing = inputs["coriolis"][:, None], inputs["wind"][:, None], inputs["mixing"]
@@ -41,9 +56,7 @@ def misfit(inputs):
 
     def mix(q, rate):
         c = walled(jnp.broadcast_to(DT * rate / dz**2, q[1:].shape))
-        bands = [jnp.moveaxis(x, 0, -1) for x in (-c[:-1], 1 + c[:-1] + c[1:], -c[1:], q)]
-        solved = jax.lax.linalg.tridiagonal_solve(*bands[:3], bands[3][..., None])
-        return jnp.moveaxis(solved[..., 0], -1, 0)
+        return tridiagonal(-c[:-1], 1 + c[:-1] + c[1:], -c[1:], q)
 
     def tendency(q, u, v, w):
         ahead, behind = (at(q, y=1) - q) * is_open, (q - at(q, y=-1)) * at(is_open, y=-1)
