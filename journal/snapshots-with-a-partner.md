@@ -61,7 +61,7 @@ pace after each. They added 6.3, 5.5, 6 and 3 s, which is the standstill. That r
 
 Three processes of real nodes repeated 11,819 steps with a loss in reverse, where their plan had 11,762. Of the 11,135 steps that were left, survivors read 10,938 from their logs.
 
-**What an unbroken job pays has not been timed on real machines.** I estimate 1.4% of the cores' time, and 23 MB/s more on each link in the first pass. `EBBTIDE_NO_COPIES=1` in the nodes' environment
+**An unbroken job [paid 5 to 15% on real machines](where-the-time-goes.md#with-cheap-losses), so that aim is missed.** I had estimated 1.4% of the cores' time, and 23 MB/s more on each link in the first pass. `EBBTIDE_NO_COPIES=1` in the nodes' environment
 turns copies off, for that measurement. Eight nodes of three threads ran 362 x 362 x 16 cells for 2,000 steps behind far relays, in turn, on a virtual machine whose host was not quiet. But the window was
 then too narrow, as told below, so only a part of the bytes was sent.
 

@@ -161,3 +161,42 @@ So the bottleneck has moved from waiting to work. What is left, in order:
 2. **In reverse the busiest machines set the pace,** and the mean one idles for a quarter of the time. Shares are set by the first pass, in which borders weigh more.
 3. **A loss in reverse added about 33 s** to its own run's pace, with a spare at hand. The job stood still for 9 s, and its steps then took 6.8 ms in place of 4.6. So [early sweeps](survivors.md) no longer hide.
 4. **The first pass** still idles for a third of its time.
+
+## With cheap losses
+
+[Speeds that change](changing-speeds.md) answers the seventh and ninth questions, and [a block beyond a lone box](beyond-a-lone-box.md) a part of the eighth. These are all the whole runs since then. Each row had another set
+of machines, so compare only the last column, and that roughly.
+
+| Build | Hosts | Wait, s | First pass + reverse | Floor | Over it |
+|---|---|---|---|---|---|
+| As above, with fixed cuts | Zen 5, a few robbed | about 115 | 33 + 79 | 46 | 2.5 |
+| That, in the trial of resting cores | AVX2 | about 180, 172 | 61 + 116, 66 + 103 | | |
+| With copies of snapshots, recycled pages and the new packer | AVX-512, uneven | 157 | 49 + 103 | 64 | 2.4 |
+| With quicker stages, and lags believed | AVX2, five robbed | 173 | 49 + 120 | 68 | 2.6 |
+| **Commit 2304d01a** | AVX-512, uneven | **144, 158, 138** | 44 + 95, 48 + 105, 43 + 92 | 60 | 2.4 |
+| 0.4.0, after the first of those | The same | 386 | 111 + 269 | | 6.4 |
+
+**That is 2.7 times as fast as 0.4.0, where the aim is 3.5.** But 0.4.0 suffers more from busy hosts, and the last verdict was taken on calm ones. **The build of that verdict was not run beside this one, so we have not shown
+that an unbroken job has become any quicker.** The stages gained about a tenth, and the copies of snapshots cost as much. Jobs of 7,200 steps took 54.7 s with them, then 52.1 and 49.4 s without, and 57.6 s with them again.
+Their first passes took 15.7, 13.8, 14.9 and 16.1 s. The last had left the log for half of its repeats.
+
+| Where the wait goes, in ms a step | First pass | Reverse |
+|---|---|---|
+| A 31st of the grid on the mean machine, alone | 0.8 | 2.5 to 2.7 |
+| The mean machine's work, with margins, borders, the log and copies | 1.2 to 1.3 | 3.0 to 3.7 |
+| The busiest machine's work | 1.6 to 1.9 | 4.3 to 6.3 |
+| The wait | 2.1 to 2.4 | 4.5 to 6.5 |
+
+Those are of the third and fourth rows' runs. **The reverse pass waits for its busiest machine, which works 1.5 to 1.7 times as long as the mean one.** It retraces cuts that suited other speeds, and that left out machines
+which are no longer robbed. Even shares could take up to a third off that pass, which is the largest gain that is left. The first pass waits for the wire's tail.
+
+| A loss | Added at once, s | A reversed step before and after, ms |
+|---|---|---|
+| Cut off in the first pass, with a spare | 6.3 | |
+| Cut off in reverse, twice | 5.5, 6 | 5.2 and 6.0; 7.3 and 7.0 |
+| SIGTERM in reverse | 3 | 6.0 and 7.3 |
+| Destroyed in reverse, at 2304d01a | 3.2 | 4.1 and 5.0 |
+| Destroyed later in that run, with no spare | 8.3 | 5.0 and 6.7 |
+
+The first four were in one run of the third row's build, which took 191 s. The run with two destroyed machines took 151 s. Both had their unbroken checksums. The paces are means of whole epochs. Each epoch began at about the last one's pace if
+it had a spare. The first run slowed where a robbed machine made it leave the log. Why the second slowed was not traced, so a loss may cost more than these figures say.
