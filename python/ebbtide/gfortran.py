@@ -28,6 +28,7 @@ from ebbtide.tracing.fortran_probe import PROBE, Probe, Sighting
 FIRST_UNIT = 9000
 FIXED = ".f", ".for", ".f77", ".ftn"
 MODULE = re.compile(rb"^\s*module\s+(\w+)\s*(?:$|[!;])", re.IGNORECASE | re.MULTILINE)
+TEXT_OR_COMMENT = re.compile(rb"'[^']*'|\"[^\"]*\"|!.*")
 #: Larger files are linked into the program's folder, and not copied.
 MOST_COPIED = 1 << 26
 #: For compiling one file, and for the run.
@@ -105,6 +106,16 @@ def _continued(statement: str, is_fixed: bool, room: int) -> bytes:
     return ("      " + ("\n     +" if is_fixed else "&\n&").join(pieces) + "\n").encode()
 
 
+def _require_own_lines(probe: Probe, file: str, lines: list[bytes]) -> None:
+    """Statements can be added only between lines."""
+    for site in probe.settings["time_loop"], probe.loop[1]:
+        name, _, number = (site or "").rpartition(":")
+        if name == file:
+            code = TEXT_OR_COMMENT.sub(b"", b"".join(lines[int(number) - 1 : int(number)]))
+            if b";" in code.strip(b"; \t\r"):
+                raise NotCompared(f"the time loop shares {site} with another statement")
+
+
 def _build(probe: Probe, compiler: str, work: Path) -> None:
     source, added = probe.source, _insertions(probe)
     macros, includes, fixed, line_length, promotes = source.flags
@@ -118,6 +129,7 @@ def _build(probe: Probe, compiler: str, work: Path) -> None:
     for nth, path in enumerate(source.paths):
         is_fixed = path.suffix.lower() in FIXED if fixed is None else fixed
         lines = path.read_bytes().removesuffix(b"\n").split(b"\n")
+        _require_own_lines(probe, path.name, lines)
         with (copy := work / f"{nth}_{path.name}").open("wb") as file:
             for before, text in enumerate([*lines, b""]):
                 for statement in added.get((path.name, before), ()):

@@ -285,6 +285,31 @@ def test_a_check_takes_no_module_from_an_earlier_build(tmp_path):
     assert checked(model, {"x": 1.0}).gfortran == {"difference": 0}
 
 
+@pytest.mark.skipif(not shutil.which("gfortran"), reason="gfortran is not on the PATH")
+@pytest.mark.parametrize(
+    ("loop", "outcome"),
+    [
+        ("k = 2; do n = 1, 3\nh = h * k\nend do", "skipped"),
+        ("do n = 1, 3\nh = h * k\nend do; h = 0", "skipped"),
+        ("do n = 1, 3 ! a; b\nh = h * k; h = h + 1\nend do;", "difference"),
+    ],
+)
+def test_a_loop_is_compared_only_if_it_has_its_own_lines(tmp_path, loop, outcome):
+    (main := tmp_path / "main.f90").write_text(f"real(8) :: h = 1, k = 2\n{loop}\nend\n")
+
+    def model(comm, inputs):
+        def begin(variables):
+            variables["k"] = inputs["x"][...]
+
+        def add(variables):
+            eb.add_misfit(variables["h"])
+
+        eb.Fortran([main]).run(comm, "main.f90:2", before=begin, after=add)
+
+    report = checked(model, {"x": 0.9})
+    assert report.passed and [*report.gfortran] == [outcome]
+
+
 READER = """
 use netcdf
 integer :: file, dim, id, n, axes(nf90_max_var_dims), absent, beyond

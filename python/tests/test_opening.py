@@ -252,3 +252,19 @@ def test_a_store_may_be_written_over_a_region_at_a_time(tmp_path, chunk, is_auto
         with pytest.raises(eb.InputError, match="has changed"):
             opened.v[start + 1].load()
     xr.testing.assert_equal(eb.open(path), 2 * first)
+
+
+@pytest.mark.parametrize("cells", ["X", "Y"])
+def test_a_gap_between_tiles_with_faces_is_refused(tmp_path, cells):
+    faces = f"{cells}p1"
+    whole = xr.Dataset(
+        {"Eta": (cells, np.arange(6.0)), "U": (faces, np.arange(7.0))},
+        {cells: np.arange(6) + 0.5, faces: np.arange(7.0)},
+    )
+    paths = [tmp_path / f"{at}.nc" for at in range(3)]
+    for at, path in zip((0, 2, 4), paths, strict=True):
+        whole.isel({cells: slice(at, at + 2), faces: slice(at, at + 3)}).to_netcdf(path)
+    assert eb.open(paths).equals(whole)
+    assert eb.open(paths[1:]).equals(whole.isel({cells: slice(2, None), faces: slice(2, None)}))
+    with pytest.raises(eb.InputError, match=f"tiles are missing along `{cells}`"):
+        eb.open(paths[::2])

@@ -74,7 +74,20 @@ def _combined(files: Sequence[Any]) -> Any:
     widest = [span for span in spans if not any(span < other for other in spans)]
     each = [_tiled([x.drop_dims(dims - span) for x in files], len(widest) > 1) for span in widest]
     whole = xarray.merge(each, **STRICTLY).drop_vars(clocks) if each[1:] or clocks else each[0]
+    _require_shared_faces(files, whole)
     return whole[[*first.data_vars, *whole.coords]]
+
+
+def _require_shared_faces(tiles: Sequence[Any], whole: Any) -> None:
+    """A tile of MITgcm's has the faces at both its ends, so each gap leaves one face too many."""
+    for cells, count in whole.sizes.items():
+        faces = f"{cells}p1"
+        has_both_ends = all(x.sizes.get(faces) == x.sizes.get(cells, 0) + 1 for x in tiles)
+        if has_both_ends and whole.sizes[faces] > count + 1:
+            raise ValueError(
+                f"tiles are missing along `{cells}`, since some that would be neighbours share no "
+                f"face in `{faces}`"
+            )
 
 
 def _only_dates(files: Sequence[Any], dim: Any) -> Any:
