@@ -183,7 +183,7 @@ def _run(probe: Probe, outputs: Any, work: Path) -> None:
             _file(probe, sighting, work).write_text(_text(sighting, outputs))
 
     def confined() -> str:
-        _confine(work, "/dev")
+        _confine(work)
         with open(folder / stdin if stdin else os.devnull, "rb") as file:
             return _call([work / "program", *probe.settings["arguments"]], place, file)
 
@@ -192,14 +192,15 @@ def _run(probe: Probe, outputs: Any, work: Path) -> None:
             raise NotCompared(f"the program that it built failed: {error}")
 
 
-def _confine(*folders: Path | str) -> None:
+def _confine(folder: Path) -> None:
     """Lets this thread and its children write only there, by Linux's Landlock. The program must not
     replace the outputs of its real runs. Nor may it empty them, which needs no right to write."""
     libc = ctypes.CDLL(None)
     create, add_rule, restrict, no_new_privileges, writing = 444, 445, 446, 38, 0x5FF2
     rules = libc.syscall(create, struct.pack("Q", writing), ctypes.c_size_t(8), 0)
-    places = [os.open(folder, os.O_PATH) for folder in folders]
-    errors = [libc.syscall(add_rule, rules, 1, struct.pack("=Qi", writing, x), 0) for x in places]
+    places = {os.open(folder, os.O_PATH): writing, os.open(os.devnull, os.O_PATH): 0x4002}
+    allowed = [struct.pack("=Qi", rights, place) for place, rights in places.items()]
+    errors = [libc.syscall(add_rule, rules, 1, rule, 0) for rule in allowed]
     errors += [libc.prctl(no_new_privileges, 1, 0, 0, 0), libc.syscall(restrict, rules, 0)]
     for number in filter(lambda number: number >= 0, (rules, *places)):
         os.close(number)
