@@ -23,7 +23,7 @@ These are both passes of `examples/jet.py` on 256 x 256 x 2 cells for 4 steps, o
 | The processor is left to prefetch flat rows | 1.8, 1.3 |
 | Plain ranks | 0.56, 0.67 |
 
-We had blamed the copies out of the rings, which had a quarter of the samples. They were waiting for page tables. Making results in place showed no gain in these runs.
+We had blamed the copies out of the rings, which had a quarter of the samples. They were waiting for page tables. Making results in place showed no gain in these runs, and [had a race](bugs/flat-results-raced-their-buffers.md), so it is out again.
 A sweep of flat fields also ran as one task, since only its arithmetic was counted. With its reads counted, four threads took 2.3 and 1.6 s, for 2.7 and 2.6.
 A caller that is about to wait now runs a lone job itself. That was not timed apart.
 
@@ -50,3 +50,5 @@ Spinning for 500 µs between sweeps, and not 40, took 10.3 to 11.4 s where it ha
 - An iteration reads about twenty arrays, of which eight are masks or serve walls that most matrices lack.
 - Sums copy their terms before they add them, and that takes a third as long as the kernels.
 - If the matrix has a derivative, each reversed step solves for noise to test it. That is nearly a third of the iterations, and could be done once for a matrix that does not change.
+
+On four cores of an otherwise quiet Zen 3, the example with 30 layers and 12 steps took 7.9, 8.0 and 8.4 s on a block, and 5.1, 3.8 and 5.8 s on plain ranks. So the rule that chooses blocks for it is wrong there.

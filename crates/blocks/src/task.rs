@@ -5,7 +5,7 @@ mod outflow;
 use crate::area::{groups, meet};
 use crate::margin::Margin;
 use crate::memory::Line;
-use crate::pipeline::{Action, Argument, Call, Pipeline, Value};
+use crate::pipeline::{Action, Call, Pipeline, Value};
 use crate::queue::Work;
 use crate::rings::Rings;
 use crate::rotation::{Entry, Rotation};
@@ -46,15 +46,6 @@ struct Step {
     /// How many it has of the rotation's arguments, and of the task's fetches.
     arguments: u32,
     fetches: u32,
-    /// Those of its arguments whose rows in the tile are made where they are stored.
-    homed: Box<[Homed]>,
-}
-
-struct Homed {
-    argument: usize,
-    /// From the call's own row.
-    row: i32,
-    home: *mut Line,
 }
 
 /// A stored value, whose next row is found before each turn and prefetched during it.
@@ -131,24 +122,10 @@ impl Task {
         let rotation = pipeline.rotations[leaving.clone().count().min(1)]
             .get_or_init(|| Rotation::new(&pipeline, sweep.plan.streams, linger).into())
             .clone();
-        // Copying a flat row out of its ring takes about as long as making it.
         let is_flat = !sweep.plan.streams && values.iter().all(|it| it.layers <= FLAT_LAYERS);
         let abreast = sweep.tiling.tiles.iter().filter(|it| !meet(&it.y, &tile.y).is_empty());
         let is_foreseen = is_flat && abreast.count() == 1;
-        let is_homed = |value: usize| {
-            let is_made = |call: &Call| call.ahead == 0 && call.made.contains(&(value, 0));
-            is_foreseen
-                && values[value].layers == 1
-                && sweep.plan.results.contains(&value)
-                && calls.iter().any(is_made)
-        };
         let steps = calls.iter().map(|call| {
-            let homed = call.rows.iter().enumerate().filter_map(|(argument, row)| match *row {
-                Argument::Row(value, row) if is_homed(value) => {
-                    Some(Homed { argument, row, home: sweep.homes[value] })
-                }
-                _ => None,
-            });
             let (numbers, layers) = match call.action {
                 Action::Stage { node, .. } => (kernel(node).0.numbers.as_ptr(), 0),
                 Action::Source { value, .. }
@@ -165,7 +142,6 @@ impl Task {
                 layers,
                 arguments: call.rows.len() as u32,
                 fetches: call.fetches.len() as u32,
-                homed: homed.collect(),
             }
         });
         let fetches = calls.iter().flat_map(|call| &call.fetches).map(|&(value, is_asked)| {
@@ -246,12 +222,6 @@ impl Task {
                 let (own, rest) = arguments.split_at(self.steps[nth].arguments as usize);
                 arguments = rest;
                 self.look_up(own, &mut pointers);
-                for &Homed { argument, row, home: first } in &self.steps[nth].homed {
-                    let y = turn + self.steps[nth].lead + row;
-                    if self.tile.y.contains(&y) {
-                        pointers[argument] = home(&self.sweep.layout, first, 1, y);
-                    }
-                }
                 let x = self.call(nth, &pointers)?;
                 let step = &self.steps[nth];
                 let fetches = if self.is_foreseen { 0 } else { step.fetches as usize };
@@ -355,7 +325,6 @@ impl Task {
                 unsafe { self.outflow.push(y, part(rows[0]), stored(value)) }
             }
             _ if x.is_empty() => {}
-            Action::Store { .. } if !step.homed.is_empty() => {}
             Action::Stage { entry, .. } => {
                 let entry = entry.expect("it was made to run");
                 let Range { start: from, end: to } = columns(&step.area, &x);
