@@ -17,6 +17,11 @@
 9. **Robbed cores.** Does a host rob all of a machine's cores alike, or a few of them for a while? Do the others lose less if some halt? A block could then rest its robbed cores, and keep its cells.
    About one machine in six is robbed at a time, so 24 that only spin for a minute should show it.
 10. **The verdict again.** What does the whole job now take, three times and beside 0.4.0? What do the copies of snapshots cost, and what does a machine that is really destroyed add, with a spare and with none?
+11. **Are more machines ever slower?** What does a shortened job take on 8, 16, 32 and 64, and is the planner's own choice within a tenth of the best? Does the reverse pass keep to five plain forward runs there,
+    what does a page cache that cannot hold the log cost, and has the work since the sixth question made an unbroken job any quicker? Links and hosts decide all of these, so one machine cannot. The 32 further
+    machines are added only for the last two runs.
+12. **The balancer's constants.** Do other settings of today's rules shorten the wait? The replay ranks them first, but its speeds change more slowly than those of real hosts, so the best few run in turn on 32.
+13. **The release.** What does the whole job take with the last engine, three times and beside 0.4.0, and what do a loss and a notice add?
 
 ## 0.4.0 on 32 machines
 
