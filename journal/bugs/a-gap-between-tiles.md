@@ -8,4 +8,4 @@
 
 **Test.** `test_a_gap_between_tiles_with_faces_is_refused`.
 
-**What is left.** Other files' gaps are not found, since uneven coordinates can be meant. Nor are missing tiles at the grid's edge, since a region can be meant. Tiles' numbers are not read.
+**What was left.** [Files with no faces](a-gap-between-files-with-no-faces.md).

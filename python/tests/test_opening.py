@@ -268,3 +268,65 @@ def test_a_gap_between_tiles_with_faces_is_refused(tmp_path, cells):
     assert eb.open(paths[1:]).equals(whole.isel({cells: slice(2, None), faces: slice(2, None)}))
     with pytest.raises(eb.InputError, match=f"tiles are missing along `{cells}`"):
         eb.open(paths[::2])
+
+
+def along(dim, cells, **attrs):
+    return xr.Dataset({"v": (dim, np.arange(len(cells), dtype=float))}, {dim: (dim, cells, attrs)})
+
+
+def cut(whole, dim, width):
+    return [whole.isel({dim: slice(at, at + width)}) for at in range(0, whole.sizes[dim], width)]
+
+
+@pytest.mark.parametrize("width", [1, 3])
+@pytest.mark.parametrize(
+    ("dim", "cells"),
+    [
+        ("X", np.arange(12) + 0.5),
+        ("lon", np.float32(359 + np.arange(12) / 1000)),
+        ("lat", -np.cumsum(1.05 ** np.arange(12))),
+        ("member", np.arange(12, dtype="u1")),
+        ("time", pd.date_range("2023-01-01", periods=12, freq="MS")),
+        ("time", xr.date_range("2023-01-01", periods=12, freq="D", calendar="noleap").values),
+        ("T", 60.0 * np.arange(12)),
+    ],
+)
+def test_a_missing_file_is_refused_until_it_is_allowed(files, dim, cells, width):
+    paths = files(*cut(along(dim, cells), dim, width))
+    assert sorted(eb.open(paths).v.values) == [*range(12)]
+    del paths[1]
+    with pytest.raises(eb.InputError, match=f"missing along `{dim}`.*allow_gaps=True"):
+        eb.open(paths)
+    assert eb.open(paths, allow_gaps=True).sizes[dim] == 12 - width
+
+
+@pytest.mark.parametrize("sign", ["none", "a shared cell", "bounds", "faces", "it is time"])
+def test_uneven_files_must_show_that_they_meet(files, sign):
+    edges, dim = 2.0 ** np.arange(7), "time" if sign == "it is time" else "X"
+    whole = along(dim, 1.5 * edges[:-1], bounds="ends")
+    if sign == "bounds":
+        whole["ends"] = (dim, "nv"), np.stack([edges[:-1], edges[1:]], 1)
+    parts = cut(whole, dim, 3)
+    if sign == "a shared cell":
+        parts[0] = whole.isel(X=slice(4))
+    elif sign == "faces":
+        parts = [x.assign_coords(Xp1=edges[3 * n : 3 * n + 4]) for n, x in enumerate(parts)]
+    if sign == "none":
+        with pytest.raises(eb.InputError, match=r"6\.0 and 12\.0 are neighbours"):
+            eb.open(files(*parts))
+    else:
+        assert_array_equal(eb.open(files(*parts)).v, whole.v)
+
+
+@pytest.mark.parametrize(
+    "whole",
+    [
+        along("X", np.arange(6.0)).assign_attrs(tile_number=1, Nx=6, Ny=1),
+        along("X", np.arange(6.0), domain_decomposition=[1, 6, 1, 2]),
+    ],
+)
+def test_tiles_must_fill_the_grid_that_they_state(files, whole):
+    paths = files(*cut(whole, "X", 2))
+    assert eb.open(paths).equals(whole)
+    with pytest.raises(eb.InputError, match="4 of the 6 cells"):
+        eb.open(paths[1:])

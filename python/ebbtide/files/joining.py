@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files.ranges import parts_of
+from ebbtide.files.seams import gaps
 from ebbtide.files.sources import JOINED, sources_of
 from ebbtide.files.units import same_units
 from ebbtide.files.values import holds_times
@@ -18,7 +19,7 @@ STRICTLY: Any = {"compat": "equals", "join": "exact", "combine_attrs": "drop_con
 MEANINGS = "units", "positive", "flag_meanings", "start_index"
 
 
-def joined(files: Sequence[Any]) -> Any:
+def joined(files: Sequence[Any], allow_gaps: bool) -> Any:
     """Files with the same arrays are put end to end. Those with others are put side by side."""
     import xarray
 
@@ -27,7 +28,7 @@ def joined(files: Sequence[Any]) -> Any:
         groups.setdefault(frozenset(file.data_vars), []).append(file)
     try:
         _match_meanings(files)
-        each = [_combined(groups[key]) for key in sorted(groups, key=sorted)]
+        each = [_combined(groups[key], allow_gaps) for key in sorted(groups, key=sorted)]
         whole = xarray.merge(each, **STRICTLY)
     except (TypeError, ValueError) as error:
         raise InputError(
@@ -58,7 +59,7 @@ def _name(part: Any) -> str:
     return min(sources_of(*part.variables.values()), default="a file")
 
 
-def _combined(files: Sequence[Any]) -> Any:
+def _combined(files: Sequence[Any], allow_gaps: bool) -> Any:
     """Each array is joined along its own axes, since they may have several clocks, or faces beside
     their cells."""
     import xarray
@@ -73,21 +74,14 @@ def _combined(files: Sequence[Any]) -> Any:
     spans = dict.fromkeys(frozenset(dims & {*x.dims}) for x in first.variables.values())
     widest = [span for span in spans if not any(span < other for other in spans)]
     each = [_tiled([x.drop_dims(dims - span) for x in files], len(widest) > 1) for span in widest]
-    whole = xarray.merge(each, **STRICTLY).drop_vars(clocks) if each[1:] or clocks else each[0]
-    _require_shared_faces(files, whole)
+    whole = xarray.merge(each, **STRICTLY) if each[1:] else each[0]
+    if not allow_gaps and (why := next(gaps(files, whole, sorted(dims, key=str)), None)):
+        raise InputError(
+            f"these files cannot be joined: {why}. Add what is missing, or give `eb.open` "
+            "`allow_gaps=True` if they are all that you mean"
+        )
+    whole = whole.drop_vars(clocks)
     return whole[[*first.data_vars, *whole.coords]]
-
-
-def _require_shared_faces(tiles: Sequence[Any], whole: Any) -> None:
-    """A tile of MITgcm's has the faces at both its ends, so each gap leaves one face too many."""
-    for cells, count in whole.sizes.items():
-        faces = f"{cells}p1"
-        has_both_ends = all(x.sizes.get(faces) == x.sizes.get(cells, 0) + 1 for x in tiles)
-        if has_both_ends and whole.sizes[faces] > count + 1:
-            raise ValueError(
-                f"tiles are missing along `{cells}`, since some that would be neighbours share no "
-                f"face in `{faces}`"
-            )
 
 
 def _only_dates(files: Sequence[Any], dim: Any) -> Any:

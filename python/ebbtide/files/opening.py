@@ -23,19 +23,22 @@ Path = str | os.PathLike[str]
 APPLIED = {*PACKING, *FILLS, *LIMITS, UNCLEAR_FILL}
 
 
-def open(paths: Path | list[Path], *, valid_range: ValidRange = None) -> "xarray.Dataset":
+def open(
+    paths: Path | list[Path], *, valid_range: ValidRange = None, allow_gaps: bool = False
+) -> "xarray.Dataset":
     """Opens a NetCDF or Zarr file, or joins several by their coordinates. Its arrays are unpacked,
     with NaN for all that is missing and no valid range left, so any arithmetic on them is safe.
     They are read as they are used.
 
     `valid_range` settles values outside a range that are no flags or marks: `"apply"` makes them
-    NaN, and `"ignore"` keeps them. A dict says so for some arrays by name.
+    NaN, and `"ignore"` keeps them. A dict says so for some arrays by name. `allow_gaps` joins
+    files although one may be missing from them.
     """
     listed = [paths] if isinstance(paths, str | os.PathLike) else [*paths]
     files = [_opened(File(path, valid_range)) for path in listed]
     if not files:
         raise InputError("`eb.open` was given no files")
-    return joined(files) if files[1:] else files[0]
+    return joined(files, allow_gaps) if files[1:] else files[0]
 
 
 def _opened(file: File) -> Any:
