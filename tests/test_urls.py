@@ -1,12 +1,15 @@
-"""Inputs at a URL, from a real S3-compatible server on loopback."""
+"""Inputs at a URL, from a real S3-compatible server and a web server on loopback."""
 
 import json
 import os
 import pickle
 import socket
 import subprocess
+import threading
 import urllib.request
 from contextlib import suppress
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import numpy as np
 import pytest
@@ -139,3 +142,28 @@ def test_what_cannot_be_read_is_refused_by_its_url(bucket, url, cause):
     bucket.pipe("sea/text.nc", b"no NetCDF")
     with pytest.raises(eb.InputError, match=cause):
         eb.open(url)
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    handler = partial(SimpleHTTPRequestHandler, directory=tmp_path)
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler, bind_and_activate=False) as server:
+        server.request_queue_size = 128
+        server.server_bind()
+        server.server_activate()
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_store_on_a_web_server_is_refused_only_if_it_has_changed(site, tmp_path, version):
+    chunks = {"k": {"chunks": (1, 2)}}
+    SEA.to_zarr(tmp_path / "a.zarr", consolidated=False, zarr_format=version, encoding=chunks)
+    opened = eb.open(f"{site}/a.zarr")
+    assert_array_equal(opened.k, SEA.k)
+    for file in (tmp_path / "a.zarr/unread").rglob("0"):
+        os.utime(file, (0, 0))
+    with pytest.raises(eb.InputError, match="has changed while it was being read"):
+        opened.unread.load()

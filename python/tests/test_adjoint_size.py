@@ -27,6 +27,16 @@ def test_each_loop_has_the_size_of_its_adjoint(run, ranks):
     assert_allclose(first, 12 * 1.001**2500 * 2.0 ** (4 - np.arange(5)))
 
 
+@pytest.mark.parametrize("ranks", [1, 4])
+def test_the_state_may_have_a_clock(run, ranks):
+    def model(comm, inputs):
+        start = eb.Grid(comm, (4, 4)).read(inputs["f"]), 0.0
+        eb.add_misfit(eb.time_loop(lambda x, n: (2 * x[0] + x[1], x[1] + 0.5), start, 3)[0])
+
+    [size] = eb.adjoint_size(model, {"f": np.ones((4, 4))}, wrt="f", ranks=ranks, **run)
+    assert_allclose(size, 16 * np.array([4 + 3, 2 + 1, 1 + 0]))
+
+
 def test_the_coastal_model_has_one(run):
     inputs = make_inputs(Case(nx=16, ny=12, nz=2, steps=40, gauges=4))
     [one], [two] = (eb.adjoint_size("coastal", inputs, ranks=n, **run) for n in (1, 2))

@@ -19,7 +19,7 @@ from ebbtide.files.versions import ZARR_HEADERS, Version
 
 Opened = tuple[Mapping[Any, Any], Callable[[], None]]
 #: What fsspec's file systems call the facts that change when an object is written.
-STAMPS = "ETag", "etag", "generation", "mtime", "created"
+STAMPS = "ETag", "etag", "generation", "mtime", "created", "Last-Modified"
 REQUESTS_AT_ONCE = 16
 
 
@@ -88,6 +88,9 @@ class _Store(_Remote):
         self._system, self._root, self._is_store = system, at.rstrip("/"), True
         if not (listed := system.find(self._root, detail=True)):
             raise FileNotFoundError
+        bare = [key for key, facts in listed.items() if facts.get("size") is None]
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:  # A web server lists only names.
+            listed.update(zip(bare, pool.map(system.info, bare), strict=True))
         self._chunks = {url + key.removeprefix(self._root): _stamp(x) for key, x in listed.items()}
 
     def open(self) -> Opened:
