@@ -57,7 +57,12 @@ class Queue:
             self.waiting.remove(task)
 
     def await_one(self):
-        pid, status, usage = os.wait4(-1, 0)
+        is_crowded = any(run.cores for run in self.running.values())
+        while not (ended := os.wait4(-1, os.WNOHANG))[0]:
+            time.sleep(0.02)
+            for run in self.running.values():
+                run.end_if_hung(time.monotonic(), is_crowded)
+        pid, status, usage = ended
         run, now = self.running.pop(pid), time.monotonic()
         run.process.returncode = os.waitstatus_to_exitcode(status)
         output, results = run.finish(status, usage)

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -15,12 +16,17 @@ from work import HERE
 #: Every process that stems from a task inherits this variable.
 MARK = "GATE_TASK"
 IDLY = ["chrt", "--idle", "0", "nice", "-19"]
+#: A task hangs once it has had its cores for this long, and for so many times its usual length.
+HUNG_S, HUNG_TIMES = 1200, 5
+#: The table's times of idle tasks are from a machine with so many cores.
+USUAL_CORES = 32
 
 
 class Run:
     def __init__(self, task, cores, folder, for_pytest):
         self.task, self.cores, self.folder = task, cores, folder
         self.began, self.record, self.log = time.monotonic(), folder / "record", folder / "log"
+        self.has_cores_since, self.has_hung = self.began, False
         folder.mkdir()
         self.record.touch()
         command, environment = task.command, os.environ | task.environment
@@ -46,6 +52,17 @@ class Run:
             with suppress(OSError):
                 Path(f"/proc/{self.process.pid}/autogroup").write_text("19")
 
+    def end_if_hung(self, now, is_crowded):
+        """A task at idle priority may get no time at all, while any others have cores."""
+        limit_s = HUNG_S + HUNG_TIMES * self.task.seconds
+        if not self.cores:
+            limit_s *= max(1, USUAL_CORES / len(os.sched_getaffinity(0)))
+            self.has_cores_since = now if is_crowded else self.has_cores_since
+        if now - self.has_cores_since > limit_s and not self.has_hung:
+            self.has_hung = True
+            self.end_processes()
+            os.kill(self.process.pid, signal.SIGKILL)
+
     def end_processes(self):
         """Nodes outlive their clients, and would crowd the next task."""
         psutil.process_iter.cache_clear()
@@ -59,9 +76,14 @@ class Run:
         self.end_processes()
         output = self.log.read_text(errors="replace")
         results = [json.loads(line) for line in self.record.read_text().splitlines()]
-        if not self.task.share or (status and not any(each["failed"] for each in results)):
+        name, begun = self.task.name, self.folder / "begun"
+        if self.has_hung:
+            name = begun.read_text() if begun.exists() else name
+            output += f"\n{name} hung, and was ended.\n"
+        is_told = any(each["failed"] for each in results) and not self.has_hung
+        if not self.task.share or (status and not is_told):
             seconds, busy = time.monotonic() - self.began, usage.ru_utime + usage.ru_stime
-            whole = {"name": self.task.name, "failed": status != 0}
+            whole = {"name": name, "failed": status != 0}
             results.append(whole | {"seconds": seconds, "busy": busy})
         if not status:
             shutil.rmtree(self.folder, ignore_errors=True)

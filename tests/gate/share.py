@@ -4,6 +4,7 @@ import json
 import os
 import sys
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -30,7 +31,8 @@ class Share:
             rest = [item for item in items if self.prefix + item.nodeid not in self.slow]
             items[:] = [t for n, t in enumerate(rest) if n * self.parts // len(rest) == self.which]
 
-    def pytest_runtest_logstart(self):
+    def pytest_runtest_logstart(self, nodeid):
+        Path(self.record).with_name("begun").write_text(self.prefix + nodeid)
         self.began, self.was_busy, self.failed = time.monotonic(), busy_seconds(), False
 
     def pytest_runtest_logreport(self, report):
