@@ -28,8 +28,8 @@ def gaps(files: Sequence[Any], whole: Any, dims: Sequence[Any]) -> Iterator[str]
         if (cells := whole[dim].values).dtype.kind in "fiu" or holds_times(cells):
             for at in np.flatnonzero(_doubts(files, whole, dim)):
                 yield (
-                    f"a file may be missing along `{dim}`, since nothing shows that {cells[at]} and "
-                    f"{cells[at + 1]} are neighbours"
+                    f"a file may be missing along `{dim}`, since nothing shows that {cells[at]} "
+                    f"and {cells[at + 1]} are neighbours"
                 )
     for file in files:
         for dim, count in _stated_sizes(file):

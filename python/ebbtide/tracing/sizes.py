@@ -45,7 +45,7 @@ def _reverse(_: Any, __: Any, adjoints: Any) -> list[Any]:
     def add_up(_: Any, __: Any) -> list[Any]:
         return [sum((np.where(np.isfinite(x), abs(x), 0.0).sum() for x in adjoints), zeros(()))]
 
-    # Ranks that hold a value alike, such as a clock, each measure their part of its adjoint. That is
-    # meant, so it is done in a loop of one turn, which the check for linear rules does not enter.
+    # Ranks that hold a value alike, such as a clock, each measure their part of its adjoint. That
+    # is meant, so it is done in a loop of one turn, which the check for linear rules skips.
     size = _native.while_loop(1, [zeros(())], lambda x, turn: (turn < 1, x), add_up, False)
     return [*size, *adjoints]
