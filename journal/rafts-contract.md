@@ -28,7 +28,7 @@ entries that the node lacks, and never mends it. The library's warnings are abou
 |---|---|---|
 | A node that has forgotten an entry helps to elect a leader that lacks it. | Each start surveys the others, and gives no vote to a log that ends before theirs. | `an_old_disk_helps_to_elect_no_log_that_is_shorter_than_another_controllers`, `a_log_that_was_emptied_under_its_id_votes_as_warily_as_an_old_disk` |
 | An empty log under an old id passes through a list of voters in which it is alone, and leads. | It holds no election until it has reached the end of the logs that it surveyed. | `nor_does_it_lead_by_a_list_of_voters_that_it_passes_on_its_way` |
-| All who have the entry are silent. | Nothing can. That is [the limit of old disks](../docs/cluster.md#old-disks), and the entry comes back from the transcript. | The scenes `late witness` and `parted logs` |
+| All who have the entry are silent. | Nothing can. That is [the limit of old disks](../docs/promises.md#old-disks), and the entry comes back from the transcript. | The scenes `late witness` and `parted logs` |
 
 The scene `reverted log` shows the mending, under a leader that stays.
 

@@ -1,6 +1,6 @@
 # A removed result is served from old disks
 
-This is [a limit](../../docs/cluster.md#old-disks). No fix is possible while a cluster is to outlive a machine.
+This is [a limit](../../docs/promises.md#old-disks). No fix is possible while a cluster is to outlive a machine.
 
 **Seen.** Of three machines, two start from disks that are older than a removal, and the third stays
 off. The result is served until the third returns. It is then withheld.

@@ -18,7 +18,7 @@ all that they hear are the same in both stories, and no clock can help, since a 
 and serve what was removed. Waiting for most of all the members would stop a cluster of which most machines are off, though it has most of
 its controllers. A note outside the folder goes back with the rest of a machine's disk.
 
-That is [a limit](../../docs/cluster.md#old-disks). The stories differ if A and B reach, as they start, even one node that has heard of the present
+That is [a limit](../../docs/promises.md#old-disks). The stories differ if A and B reach, as they start, even one node that has heard of the present
 controllers. They then take its list of controllers, and do not lead.
 
 **Test.** The scene `two groups`. The scene `two leaders` plays both stories from the same two disks, and `one bystander` has that one node.

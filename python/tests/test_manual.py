@@ -22,9 +22,11 @@ DOCS = Path(__file__).parents[2] / "docs"
     "page",
     [
         "models.md",
+        "grids.md",
+        "solvers.md",
         "mpi.md",
         "python.md",
-        "files.md",
+        "gauges.md",
         "calibration.md",
         "first-steps.md",
         "products.md",
@@ -51,15 +53,14 @@ def test_the_code_runs(page, tmp_path, monkeypatch):
 
 
 def test_the_listed_numpy_functions_are_those_that_trace():
-    table = (DOCS / "models.md").read_text().split("Functions of `np`")[1].split("\n\n")[0]
+    table = (DOCS / "numpy.md").read_text().split("Functions of `np`")[1].split("\n\n")[0]
     listed = {eval(name, vars(np).copy()) for name in re.findall(r"`(.+?)`", table)}
     assert listed == set(FUNCTIONS)
 
 
 def test_every_function_method_and_option_is_mentioned():
-    text = "".join(
-        (DOCS / page).read_text() for page in ["models.md", "mpi.md", "python.md", "products.md"]
-    )
+    pages = ["models", "grids", "numpy", "solvers", "mpi", "python", "products"]
+    text = "".join((DOCS / f"{page}.md").read_text() for page in pages)
     names = {name for name in eb.__all__ if name.islower()} | set(Options.__annotations__)
     for kind in (eb.Comm, eb.Grid, eb.Gauges, eb.Mesh):
         names |= {name for name in vars(kind) if not name.startswith("_")}

@@ -1,4 +1,4 @@
-"""Promises of docs/cluster.md that are judged from what a scene has recorded.
+"""Promises of docs/promises.md that are judged from what a scene has recorded.
 
 Each rule takes plain facts, which `Lab.judge` also writes into the history, and tells whether the
 promise was kept. A status is that of the HTTP interface. A *watch* is a list of statuses, each with

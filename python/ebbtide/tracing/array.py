@@ -245,7 +245,7 @@ class Operand:
 
     def _lacks(self, name: str) -> NoReturn:
         advice = (text for start, text in ADVICE.items() if name.startswith(start))
-        listed = "docs/models.md lists the functions that can"
+        listed = "docs/numpy.md lists the functions that can"
         refuse(f"`np.{name}` cannot be traced. {next(advice, listed)}")
 
 

@@ -80,7 +80,7 @@ class Comm:
         if name.startswith("_"):
             raise AttributeError(name)
         spelling = name.lower().removeprefix("get_")
-        hint = f"Write `comm.{spelling}`" if spelling in dir(self) else "See docs/models.md"
+        hint = f"Write `comm.{spelling}`" if spelling in dir(self) else "See docs/mpi.md"
         refuse(f"a communicator has no `{name}`. {hint}")
 
     def split(self, color: int | None, key: int = 0) -> "Comm | None":
