@@ -1,4 +1,4 @@
-"""The scenes of `keeping.py` that time and count how a job recovers, by docs/promises.md's table."""
+"""The scenes of `keeping.py` that time and count how a job recovers, by docs/promises.md."""
 
 import signal
 import time
