@@ -24,7 +24,7 @@ pub use checkpoint::{Anchors, Area, Part, writers_for};
 pub use ebbtide_ir::Rank;
 pub use error::{Error, ModelFailure};
 pub use excess::Excess;
-pub use forecast::{Corrections, Forecast};
+pub use forecast::{Corrections, Crew, Forecast};
 pub use machine::{SCARCE_BYTES, SPARED_BYTES, disk_room, free_disk, spare_memory};
 pub use options::{Goal, Options};
 pub use outcome::{Idleness, Outcome, Statistics};

@@ -2,7 +2,7 @@
 
 use super::EpochStatus;
 use super::ledger::{Epoch, Stamp};
-use ebbtide_contract::Corrections;
+use ebbtide_contract::{Corrections, Crew};
 use ebbtide_protocol::Spec;
 use ebbtide_protocol::timeouts::{EXPERIENCE_KEPT, SPEEDS_WATCHED, Ticks};
 use ebbtide_store::Hash;
@@ -38,8 +38,7 @@ struct RunTime {
 
 /// What an epoch's machines have shown of themselves.
 pub struct Conditions {
-    /// Each is counted by its speed.
-    pub cores: f64,
+    pub crew: Crew,
     pub round_trip: Option<Duration>,
 }
 
@@ -50,17 +49,16 @@ impl Experience {
         spec: &Spec,
         epoch: &Epoch,
         status: &EpochStatus,
-        Conditions { cores, round_trip }: Conditions,
+        Conditions { crew, round_trip }: Conditions,
     ) {
         let part = status.progress.fraction - epoch.resumed_from().map_or(0.0, |at| at.fraction);
         let sweeps_s = status.spent.forward_s + status.spent.reverse_s;
         let is_telling = part >= LEAST_PART && sweeps_s >= SPEEDS_WATCHED.0.as_secs_f64();
         let Some(forecast) = spec.forecast.as_ref().filter(|_| is_telling) else { return };
         // The others wait for the busiest machine, which is no fault of the network's.
-        let work = status.busiest_s / part / (forecast.work_s / cores);
-        let waiting_s = (sweeps_s / part - work * forecast.computing_s(cores)).max(0.0);
-        let network =
-            round_trip.map(|time| waiting_s / forecast.network_s(epoch.seats.len(), time));
+        let work = status.busiest_s / part / (forecast.work_s / crew.cores);
+        let waiting_s = (sweeps_s / part - work * forecast.computing_s(crew.cores)).max(0.0);
+        let network = round_trip.map(|time| waiting_s / forecast.network_s(crew, time));
         let network = network.filter(|ratio| ratio.is_finite());
         if work.is_normal() {
             self.running

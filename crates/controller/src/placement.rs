@@ -2,6 +2,7 @@
 
 use super::experience::RunTimes;
 use super::ledger::{Boot, Cause, Job, Member, Seat, Setback};
+use ebbtide_contract::Crew;
 use ebbtide_protocol::{Capacity, Memory, Spec};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,8 +16,8 @@ const WORTH_A_PLAN: f64 = 1.07;
 /// A job that would take all of so many machines, for so long, leaves one spare unless that makes it
 /// this slow. A loss then changes no plan. See `journal/restarts.md`.
 const SPARE: (usize, f64, f64) = (8, 20.0, 1.05);
-/// Machines below this speed are taken last. A finer order would change with every job, and each
-/// new machine must fetch its inputs.
+/// Machines below this speed are taken last, and the slowest of them last of all. An order among the
+/// others would change with every job, and each new machine must fetch its inputs.
 const SLOW: f64 = 0.8;
 
 /// A machine that can be given work, and what running epochs have left of it.
@@ -35,8 +36,8 @@ pub struct Offer<'a> {
 }
 
 impl Offer<'_> {
-    fn is_quick(&self) -> bool {
-        self.speed >= SLOW
+    fn grade(&self) -> u8 {
+        (10.0 * self.speed.min(SLOW)) as u8
     }
 }
 
@@ -62,8 +63,8 @@ struct Size<'a> {
 pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Placing> {
     let size = size(job, offers, allowed)?;
     let is_sharing = allowed.is_some() && !is_starved(job);
-    let quick = size.offers.iter().filter(|(offer, _)| offer.is_quick());
-    let quick = BTreeSet::from_iter(quick.map(|(offer, _)| offer.member.boot));
+    let grades =
+        BTreeMap::from_iter(size.offers.iter().map(|(it, _)| (it.member.boot, it.grade())));
     let free =
         size.offers.iter().map(|&(offer, _)| (offer.member, job.spec.layout.usable(offer.free)));
     // Cores with no memory would stand idle, while their ranks crowded onto the other machines.
@@ -73,7 +74,7 @@ pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Plac
     };
     let mut free: Vec<_> = free.filter(is_of_use).collect();
     free.sort_by_key(|(member, free)| {
-        Reverse((free.cores, quick.contains(&member.boot), free.memory_bytes))
+        Reverse((free.cores, grades[&member.boot], free.memory_bytes))
     });
     let fewest_with = |cores, most: usize| {
         let count = fewest(free.iter().map(|(_, free)| free), |_| (cores, size.bytes))?;
@@ -220,8 +221,7 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
     let offers = offers.into_iter();
     let mut offers: Vec<_> =
         offers.map(|offer| (offer, spec.layout.usable(offer.member.capacity))).collect();
-    offers
-        .sort_by_key(|(offer, whole)| Reverse((whole.cores, offer.is_quick(), whole.memory_bytes)));
+    offers.sort_by_key(|(offer, whole)| Reverse((whole.cores, offer.grade(), whole.memory_bytes)));
     if is_starved(job) {
         offers.sort_by_key(|(_, whole)| Reverse(whole.memory_bytes));
     }
@@ -329,7 +329,7 @@ pub fn usual_round_trip(trips: impl Iterator<Item = Duration>) -> Option<Duratio
 
 /// How many of the machines, which are the best of `all`, shorten the job, if that is to be chosen and can be foreseen.
 fn worthwhile(
-    Job { spec, seated, .. }: &Job,
+    Job { spec, seated, attempts, .. }: &Job,
     machines: &[(&Offer, Capacity)],
     all: usize,
     round_trip: Duration,
@@ -339,12 +339,15 @@ fn worthwhile(
     let corrections = machines.first()?.0.run_times.corrections(spec);
     let memory = |count| (0, wish(count).unwrap_or(u64::MAX).min(forecast.ample_bytes));
     let fewest = fewest(machines.iter().map(|(_, whole)| whole), memory)?;
-    let cores = machines.iter().scan(0.0, |cores, (offer, whole)| {
-        *cores += whole.cores as f64 * offer.speed;
-        Some(*cores)
+    let crews = machines.iter().scan(Crew::default(), |crew, (offer, whole)| {
+        *crew = crew.with(whole.cores, offer.speed);
+        Some(*crew)
     });
-    let seconds = |(count, cores)| (count, forecast.seconds(count, cores, round_trip, corrections));
-    let waits: Vec<_> = (1..).zip(cores).skip(fewest - 1).map(seconds).collect();
+    let seconds = |crew: Crew| (crew.machines, forecast.seconds(crew, round_trip, corrections));
+    // A job that resumes takes even a slow spare, since with fewer machines it would lose its snapshots.
+    let had = if attempts.is_empty() { 0 } else { seated.len() };
+    let fewest = if had <= machines.len() { fewest.max(had) } else { fewest };
+    let waits: Vec<_> = crews.skip(fewest - 1).map(seconds).collect();
     let least = waits.iter().map(|&(_, wait)| wait).fold(f64::INFINITY, f64::min);
     let as_before =
         waits.iter().find(|&&(count, wait)| count == seated.len() && wait <= WORTH_A_PLAN * least);

@@ -12,6 +12,7 @@ use super::queue::{MoveReason, Queue, is_small};
 use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus, searches};
 use crate::metrics::METRICS;
+use ebbtide_contract::Crew;
 use ebbtide_protocol::timeouts::{
     ABSENCE_NOTED, DOUBTFUL, EXPIRY_INTERVAL, GATHERING, INPUTS_SOUGHT, LONGEST_BACKOFF,
     MACHINES_AWAITED, PROMPT, RESUMED, SETTLED, SHUNNED, STATE_AWAITED, TICK, Ticks, UNATTENDED,
@@ -205,7 +206,9 @@ impl SoftState {
             };
             let seats = || epoch.seats.iter();
             let conditions = Conditions {
-                cores: seats().map(|seat| seat.share.cores as f64 * self.speed(seat.boot)).sum(),
+                crew: seats().fold(Crew::default(), |crew, seat| {
+                    crew.with(seat.share.cores, self.speed(seat.boot))
+                }),
                 round_trip: usual_round_trip(
                     seats().filter_map(|seat| self.round_trips.get(&seat.boot).copied()),
                 ),

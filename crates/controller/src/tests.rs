@@ -431,7 +431,7 @@ fn a_job_leaves_out_the_machines_that_would_not_shorten_it() {
     };
     assert_eq!(used(100.0, 0, Some(1000), None), 1);
     assert!(used(100.0, 0, Some(10), None) > 16, "the network is fast");
-    assert!((8..48).contains(&used(1000.0, 0, Some(1000), None)));
+    assert!((8..48).contains(&used(10_000.0, 0, Some(1000), None)));
     assert!(used(1e6, 0, Some(1000), None) > 56);
     assert!(used(1.0, 100 << 30, Some(1000), None) == 4, "it needs their memory");
     assert_eq!(used(100.0, 0, Some(1000), Some(7)), 7);

@@ -3,7 +3,7 @@
 use super::*;
 use crate::EpochStatus;
 use crate::experience::{Conditions, Experience};
-use ebbtide_contract::{Corrections, Progress};
+use ebbtide_contract::{Corrections, Crew, Progress};
 use ebbtide_protocol::timeouts::EXPERIENCE_KEPT;
 use ebbtide_protocol::{Spent, Stage};
 
@@ -20,7 +20,7 @@ fn forecast() -> Forecast {
 }
 
 fn seconds(machines: usize, truth: Corrections) -> f64 {
-    forecast().seconds(machines, 8.0 * machines as f64, ROUND_TRIP, truth)
+    forecast().seconds(Crew::alike(machines, 8), ROUND_TRIP, truth)
 }
 
 /// Places a job on 64 idle machines, of which the first are slow, and gives their boots.
@@ -55,7 +55,7 @@ fn watch(experience: &mut Experience, machines: usize, truth: Corrections) {
         spent: Spent { forward_s: 0.75 * seconds(machines, truth), ..Spent::default() },
         busiest_s: 0.75 * seconds(machines, Corrections { network: 0.0, ..truth }),
     };
-    let conditions = Conditions { cores: 8.0 * machines as f64, round_trip: Some(ROUND_TRIP) };
+    let conditions = Conditions { crew: Crew::alike(machines, 8), round_trip: Some(ROUND_TRIP) };
     experience.note(0, &spec, &epoch, &status, conditions);
 }
 
@@ -85,6 +85,33 @@ fn a_series_keeps_a_number_that_is_nearly_as_good_and_slow_machines_come_last() 
         [usual - 1, usual + 1, usual]
     );
     assert!(chosen(&none, 0, 10).iter().all(|&boot| boot >= 10));
+}
+
+/// The main job for 7,200 steps, as `journal/how-many-machines.md` has it on real machines.
+#[test]
+fn slow_machines_are_left_out_unless_a_job_resumes_on_as_many() {
+    let seats = |speeds: &[f64], had: usize| {
+        let members = Vec::from_iter((0..speeds.len() as u64).map(|n| member(n, 8, 32 << 30)));
+        let (work_s, crossings) = (4000.0, 2700.0);
+        let forecast = Some(Forecast { work_s, crossings, ..forecast() });
+        let mut ledger = Ledger::default();
+        let id = ledger.queue(Spec { forecast, ..spec(512) });
+        if had > 0 {
+            ledger.start(id);
+        }
+        let mut job = ledger.jobs[&id].clone();
+        job.seated = (100..).take(had).collect();
+        let offer =
+            |(member, &speed)| Offer { round_trip: Some(ROUND_TRIP), speed, ..idle_offer(member) };
+        let offers = Vec::from_iter(members.iter().zip(speeds).map(offer));
+        Vec::from_iter(place(&job, &offers, None).unwrap().seats.iter().map(|seat| seat.boot))
+    };
+    let mut speeds = [1.0; 24];
+    assert_eq!(seats(&speeds, 0).len(), 23);
+    speeds[..4].copy_from_slice(&[0.35, 0.4, 0.5, 0.75]);
+    assert_eq!(seats(&speeds, 0), Vec::from_iter(4..24));
+    assert_eq!(seats(&speeds, 23), Vec::from_iter((4..24).chain([3, 2, 1])));
+    assert!((30..48).contains(&seats(&[1.0; 64], 0).len()));
 }
 
 #[test]

@@ -27,7 +27,7 @@ pub use block::BlockPlan;
 pub use compiled::{CompiledJob, Summary};
 pub use division::{BlockSeat, Machines};
 pub use ebbtide_contract::{
-    Anchors, Corrections, Forecast, Goal, Options, free_disk, spare_memory,
+    Anchors, Corrections, Crew, Forecast, Goal, Options, free_disk, spare_memory,
 };
 pub use forecast::forecast;
 pub use graph::{Graph, Load};

@@ -3,7 +3,7 @@
 use crate::Case;
 use crate::models::{ungrouped, wave};
 use ebbtide_model::*;
-use ebbtide_runtime::{Forecast, Goal, Options};
+use ebbtide_runtime::{Crew, Forecast, Goal, Options};
 use std::time::Duration;
 
 const STEPS: u64 = 10_000;
@@ -39,7 +39,8 @@ fn crossings_and_bytes_are_those_of_the_halo() {
 fn only_a_large_grid_gains_from_a_slow_network() {
     let gain = |side, options| {
         let (forecast, round_trip) = (forecast(side, options), Duration::from_millis(1));
-        let seconds = |count| forecast.seconds(count, count as f64, round_trip, Default::default());
+        let seconds =
+            |count| forecast.seconds(Crew::alike(count, 1), round_trip, Default::default());
         seconds(1) / seconds(16)
     };
     for options in [GridOptions::default(), ungrouped()] {
