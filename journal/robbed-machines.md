@@ -94,4 +94,4 @@ The two strips were never timed apart from the longer batches. Sixteen steps in 
 1. Run the last rules in a bad spell, and trace those standstills. I suspect old snapshots that must leave a robbed machine.
 2. Off the log, let a stretch's first batches be predicted from something, or make the log again ahead of its use.
 3. A first pass still takes about twice its work. Half of its path is the wire's tail, which was three times as long with snapshots and checkpoints as without.
-4. The simulation has no thefts. Only the balancer's own tests hold that rule, and no test covers `theft.rs`.
+4. The simulation has no thefts. Only the balancer's own tests hold that rule. `theft.rs` has tests of its parts, but none runs on a robbed machine.
