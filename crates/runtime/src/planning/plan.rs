@@ -325,7 +325,9 @@ impl fmt::Display for Plan {
             writeln!(f, "            and every second one once more, inside the reversed steps")?;
         }
         if self.keeps_payloads {
-            let room = self.disk_bytes.map(|bytes| format!("{} a rank", Size(bytes)));
+            // Blocks pool their ranks' room.
+            let among = if self.block.is_some() { self.ranks.into() } else { 1 };
+            let room = self.disk_bytes.map(|bytes| format!("{} a rank", Size(bytes / among)));
             let room = room.as_deref().unwrap_or("half of each free disk");
             writeln!(f, "payloads    those that cross machines are kept, in at most {room}")?;
         }
