@@ -67,7 +67,7 @@ receive has a context of its own, which the first cannot match, so the sum may l
 The planner knows a job's costs best, but runs only once the job has its machines, and giving some back would
 take a second epoch. A small job would also have queued for cores that it did not want. So the client makes a
 rough forecast from the traced program, and placement stays a pure function of the job and the offers. Its
-constants come from the bare network's figures above. It knows nothing of compression, or of a slow machine.
+constants come from the bare network's figures above. It knew nothing of compression, or of a slow machine. It now [counts their stalls](how-many-machines.md).
 
 ## What was left
 
