@@ -37,7 +37,6 @@ pub enum Urgency {
     Reverse,
     /// Writes too. They follow one another, so if they came last they would end up holding all others.
     Forward,
-    Idle,
 }
 
 /// Among jobs of one urgency, the oldest goes first.

@@ -83,7 +83,7 @@ impl Portion {
         let (layout, layers, home) = (field.layout(), field.layers(), field.buffer().first());
         let Tile { y, x } = layout.own.tile();
         let group_bytes = y.len().min(PARCEL_ROWS) * layers * size_of::<Line>();
-        let Some(groups) = (std::env::var("LOSS_KB").map_or(PARCEL_BYTES, |it| it.parse::<usize>().unwrap() << 10)).checked_div(group_bytes) else { return Vec::new() };
+        let Some(groups) = PARCEL_BYTES.checked_div(group_bytes) else { return Vec::new() };
         let across = |y: std::ops::Range<i32>| {
             pieces(x.clone(), groups.max(1)).map(move |x| Tile { y: y.clone(), x })
         };

@@ -289,7 +289,7 @@ impl Block {
         let mut jobs = Vec::from_iter(bands.drain(..bands.len().div_ceil(*shares)).map(write));
         for (field, parcel) in parcels.drain(..parcels.len().div_ceil(*shares)) {
             jobs.push(
-                self.job_behind(&fields[field], Errand::Parcel(parcel, if std::env::var_os("LOSS_LAST").is_some() { Urgency::Idle } else { Urgency::Forward }, None)),
+                self.job_behind(&fields[field], Errand::Parcel(parcel, Urgency::Forward, None)),
             );
         }
         *shares -= 1;

@@ -43,17 +43,6 @@ impl Block {
         self.drain().map(|()| field)
     }
 
-    /// The same for a checkpoint's. Among several, a batch for each would make a block wait for the
-    /// slowest reader before it had read all of its own.
-    pub fn load(&mut self, own: Array, layers: usize) -> Result<Field, Fault> {
-        if self.team.is_none() || std::env::var_os("LOSS_HERE").is_none() {
-            return self.restore(own, layers);
-        }
-        assert_eq!(own.len(), layers * self.layout.own.cells());
-        self.flush();
-        self.make_here(&Source::Dense(own, self.layout.own_area()), layers)
-    }
-
     /// On this thread, while the queue goes on. That would hold the source until it had come to it.
     fn make_here(&mut self, source: &Source, layers: usize) -> Result<Field, Fault> {
         let (buffer, layout) = (self.buffer_for(None, layers), self.layout.clone());

@@ -352,7 +352,7 @@ impl Fields for OnBlock {
 
     fn restore(&mut self, own: Array, layers: usize) -> Result<Array, Fault> {
         self.engine.enter(DivisionId::HOME);
-        self.engine.load(own, layers).map(Array::holding)
+        self.engine.restore(own, layers).map(Array::holding)
     }
 
     fn precede_shelving(&mut self, position: u64, values: &[Array]) {

@@ -128,9 +128,6 @@ impl Copies {
                 guard.travelling_bytes += message.len();
                 drop(guard);
                 self.links.send_to_partner(&message);
-                if let Ok(rate) = std::env::var("LOSS_PACE") {
-                    std::thread::sleep(Duration::from_micros(message.len() as u64 / rate.parse::<u64>().unwrap()));
-                }
             } else {
                 let message = guard.incoming.pop_front().expect("there is work");
                 drop(guard);
