@@ -187,7 +187,7 @@ impl<'a> Process<'a> {
                 host.parse().ok()
             };
             let ip = options.listen.or(named.filter(IpAddr::is_loopback));
-            listen_in_turn(ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port)
+            ports::listen_again(&(ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port))
         };
         let listener = listener.at(format_args!("cannot listen on port {port}"))?;
         // A whole cluster may call at once. The system lowers this to its own limit.
@@ -516,19 +516,5 @@ impl Host for System {
 
     fn random(&self) -> u64 {
         random()
-    }
-}
-
-/// A node that was killed as it started a worker leaves its port with that child for a moment.
-fn listen_in_turn(ip: IpAddr, port: u16) -> io::Result<TcpListener> {
-    const PATIENCE: Duration = Duration::from_secs(2);
-    let began = Instant::now();
-    loop {
-        match TcpListener::bind((ip, port)) {
-            Err(it) if it.kind() == io::ErrorKind::AddrInUse && began.elapsed() < PATIENCE => {
-                std::thread::sleep(PATIENCE / 40);
-            }
-            outcome => return outcome,
-        }
     }
 }

@@ -1,10 +1,10 @@
-//! The ports of nodes that run in the background of this machine.
+//! The ports on which nodes listen.
 
 use ebbtide_protocol::random;
 use rustix::fs::{Mode, OFlags};
 use std::fs::File;
 use std::io;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, ToSocketAddrs};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
@@ -12,9 +12,11 @@ use std::time::{Duration, Instant};
 /// Below the ports that the system hands out, so that a node finds its own free when it returns.
 const PORTS: Range<u64> = 10_000..32_000;
 /// A killed node lets go of its locks first, and of its port only once the disk has closed its files.
+/// A worker that it was starting has the port too, until that runs its own program. Linux can keep no
+/// descriptor from a child for that time.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-pub fn listen_again(address: &str) -> io::Result<TcpListener> {
+pub fn listen_again(address: &impl ToSocketAddrs) -> io::Result<TcpListener> {
     persistently(|| TcpListener::bind(address))
 }
 
@@ -42,7 +44,9 @@ fn persistently<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let start = Instant::now();
     loop {
         match attempt() {
-            Err(_) if start.elapsed() < PATIENCE => std::thread::sleep(Duration::from_millis(10)),
+            Err(it) if it.kind() == io::ErrorKind::AddrInUse && start.elapsed() < PATIENCE => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
             last => return last,
         }
     }
@@ -50,11 +54,49 @@ fn persistently<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+    use std::cell::Cell;
     use std::collections::HashSet;
+    use std::io::{Read, Write};
+    use std::net::SocketAddr;
+    use std::os::unix::net::UnixStream;
+    use std::os::unix::process::CommandExt;
+
+    /// Lets a child go on once it has been tried in vain.
+    struct Address<'a>(SocketAddr, Cell<u32>, &'a UnixStream);
+
+    impl ToSocketAddrs for Address<'_> {
+        type Iter = std::option::IntoIter<SocketAddr>;
+
+        fn to_socket_addrs(&self) -> io::Result<Self::Iter> {
+            let Self(address, tries, child) = self;
+            if tries.replace(tries.get() + 1) == 1 {
+                { *child }.write_all(&[0])?;
+            }
+            address.to_socket_addrs()
+        }
+    }
+
+    #[test]
+    fn a_port_is_awaited_while_a_child_that_is_starting_has_it() {
+        let (listener, (ours, theirs)) = (listen_anew().unwrap(), UnixStream::pair().unwrap());
+        let mut command = std::process::Command::new("true");
+        theirs.set_read_timeout(Some(6 * PATIENCE)).unwrap();
+        let pause = move || (&theirs).write_all(&[0]).and_then(|()| (&theirs).read_exact(&mut [0]));
+        // SAFETY: it only writes and reads.
+        unsafe { command.pre_exec(pause) };
+        let child = std::thread::spawn(move || command.status());
+        (&ours).read_exact(&mut [0]).unwrap();
+        let address = Address(listener.local_addr().unwrap(), Cell::new(0), &ours);
+        drop(listener);
+        listen_again(&address).unwrap();
+        assert!(address.1.get() > 1, "the port was free at once");
+        assert!(child.join().unwrap().unwrap().success());
+    }
 
     /// Of a thousand random ones, about twenty would be.
     #[test]
     fn no_port_is_given_twice() {
-        assert_eq!(HashSet::<_>::from_iter((0..1000).map(|_| super::next_port())).len(), 1000);
+        assert_eq!(HashSet::<_>::from_iter((0..1000).map(|_| next_port())).len(), 1000);
     }
 }
