@@ -73,7 +73,19 @@ def stuck_recovering(job, before):
 
 
 def resumed_after(job, stuck, without=None):
-    job.until(lambda status: "is kept" not in str(status["note"]), "the checkpoint's return")
+    """For stores that have just returned. No epoch that begins from now on has an older start."""
+    now = job.status()
+    # One that began without them was not to wait, and keeps the checkpoint until it finds them.
+    began_without = now["recoveries"] if now["stage"] != "queued" else None
+
+    def has_its_checkpoint(status):
+        is_kept = "is kept" in str(status["note"])
+        if status["stage"] in ("forward", "reverse"):
+            is_older = place(status["resumed_from"]) < place(stuck["checkpoint"])
+            assert not is_older or (is_kept and status["recoveries"] == began_without), status
+        return not is_kept
+
+    job.until(has_its_checkpoint, "the checkpoint's return")
     return job.resumed(stuck, without)
 
 

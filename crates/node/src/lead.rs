@@ -278,6 +278,7 @@ impl Lead {
             status.steps = planned.steps;
             status.spent.threads = planned.workers.iter().map(|portion| portion.threads).sum();
         });
+        self.look_for_holders().await;
         // Together, or the first would take those that are still being served for broken links.
         self.ask_all::<()>(|_| Task::Run(peers.clone())).await?;
         if resume.is_empty() {

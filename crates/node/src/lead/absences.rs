@@ -38,22 +38,21 @@ impl Lead {
         }
     }
 
-    /// The leader ends the epoch if this finds a better start.
+    /// Comes before the workers run, so that none begins behind a checkpoint that can be read by now.
+    pub async fn look_for_holders(&self) {
+        let look = async {
+            if self.has_better_aside() && self.take_up().await {
+                std::future::pending().await
+            }
+        };
+        _ = timeout(LINK_STALL, look).await;
+    }
+
     pub async fn watch_for_holders(&self) -> Infallible {
-        let (all, mut pause) = (&self.allocation.aside, SEARCH_INTERVAL);
-        while all.iter().any(|checkpoint| self.is_behind(checkpoint)) {
+        let mut pause = SEARCH_INTERVAL;
+        while self.has_better_aside() {
             let stamp = self.node.with_roster(|roster| roster.stamp);
-            let Survey { manifests, wanting } = self.survey(all).await;
-            let useless = useless(all, |group| wanting.contains_key(&group));
-            let usable = all.iter().filter(|it| !useless.contains(&it.manifest.group));
-            if let Some(best) = usable.clone().next_back()
-                && self.is_behind(best)
-                // A disk that fails may list what it cannot read.
-                && let pieces = manifests[&best.manifest.group].pieces()
-                && self.node.store().copies(pieces.iter().flat_map(|it| it.chunks()), 1).await > 0
-                && self.is_behind(best)
-            {
-                self.report(Report::TakeUp(usable.map(|it| it.manifest.group).collect())).await;
+            if self.take_up().await {
                 break;
             }
             // A disk can recover with no change of the members.
@@ -61,6 +60,29 @@ impl Lead {
             pause = if has_changed { SEARCH_INTERVAL } else { 2 * pause };
         }
         std::future::pending().await
+    }
+
+    fn has_better_aside(&self) -> bool {
+        self.allocation.aside.iter().any(|checkpoint| self.is_behind(checkpoint))
+    }
+
+    /// Gives whether it has found a better start, for which the leader ends the epoch.
+    async fn take_up(&self) -> bool {
+        let all = &self.allocation.aside;
+        let Survey { manifests, wanting } = self.survey(all).await;
+        let useless = useless(all, |group| wanting.contains_key(&group));
+        let usable = all.iter().filter(|it| !useless.contains(&it.manifest.group));
+        if let Some(best) = usable.clone().next_back()
+            && self.is_behind(best)
+            // A disk that fails may list what it cannot read.
+            && let pieces = manifests[&best.manifest.group].pieces()
+            && self.node.store().copies(pieces.iter().flat_map(|it| it.chunks()), 1).await > 0
+            && self.is_behind(best)
+        {
+            self.report(Report::TakeUp(usable.map(|it| it.manifest.group).collect())).await;
+            return true;
+        }
+        false
     }
 
     /// By steps, since the parts of the job that they stand for depend on the plan.
