@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import stat
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -80,6 +81,17 @@ class Node:
                             file.seek(at)
                             file.write(bytes(byte ^ 1 for byte in content))
                             count += 1
+        return count
+
+    def empty_scratch(self):
+        """Empties the unnamed files that its workers write, and counts those that had anything."""
+        count = 0
+        for link in (it for w in self.workers() for it in Path(f"/proc/{w.pid}/fd").iterdir()):
+            with suppress(FileNotFoundError):
+                is_written = link.lstat().st_mode & stat.S_IWUSR
+                if is_written and link.readlink().parent == self.dir.resolve() / "scratch":
+                    count += link.stat().st_size > 0
+                    os.truncate(link, 0)
         return count
 
     def destroy(self):

@@ -39,10 +39,10 @@ def nodes(tmp_path, monkeypatch):
         yield nodes
 
 
-def in_reverse(inputs, **more):
+def in_reverse(inputs):
     # Delays give each sweep time for many checkpoints, however fast or busy the machine is.
     where = {"cluster": "cluster.json"}
-    options = JOB | more | where
+    options = JOB | where
     job = Job(ask("submit", "coastal", inputs, machines=3, delays=1, **options)["job"], **where)
     return job, job.checkpointed("reverse")
 
@@ -62,10 +62,11 @@ def test_a_second_machine_goes_silent_as_the_first_wakes(nodes, inputs, unbroken
 
 
 def test_anchors_that_are_damaged_in_every_copy_are_done_without(nodes, inputs, unbroken):
-    # Snapshots on disk would outlive the workers, and then no anchor would be read.
-    job, before = in_reverse(inputs, disk="0")
+    job, before = in_reverse(inputs)
     workers = [worker for node in nodes.values() for worker in node.workers()]
     send(workers, SIGSTOP)
+    # Snapshots on disk would outlive the workers, and then no anchor would be read.
+    assert sum(node.empty_scratch() > 0 for node in nodes.values()) == 3
     groups = {group.name for group in Path().glob("node*/store/*-*")}
     epoch = max(group.split("-")[0] for group in groups)
     # The first two checkpoints' states, unless later ones have taken their place.
