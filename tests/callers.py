@@ -49,14 +49,13 @@ class Caller:
         link.sendall("\r\n".join([*head, *headers, "", ""]).encode())
         return link
 
-    def ask(self, method, path, body=None):
+    def ask(self, method, path, body=None, headers=()):
         if isinstance(body, dict | list):
             body = json.dumps(body, separators=(",", ":"))
         connection = HTTPConnection("ebbtide")
         with self.connect() as connection.sock:
-            connection.request(
-                method, path, body, {"Authorization": f"Bearer {self.keys['token']}"}
-            )
+            token = {"Authorization": f"Bearer {self.keys['token']}"}
+            connection.request(method, path, body, token | dict(headers))
             response = connection.getresponse()
             answer = response.read()
         is_json = "json" in response.getheader("content-type")

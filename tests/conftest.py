@@ -1,4 +1,3 @@
-import os
 import signal
 
 import pytest
@@ -7,8 +6,6 @@ from harness import Desk, ask, ebbtide
 
 # A shell's background job ignores Ctrl-C, and so would the programs that these tests interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)
-# Tests copy, measure and damage nodes' folders, which would then hold links to the command.
-os.environ["EBBTIDE_KEEP_NO_BUILDS"] = "1"
 
 
 @pytest.fixture(scope="session")

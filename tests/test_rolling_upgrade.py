@@ -37,8 +37,7 @@ def with_a_version_more(schema):
 
 
 @pytest.fixture
-def later(tmp_path, monkeypatch):
-    monkeypatch.delenv("EBBTIDE_KEEP_NO_BUILDS")
+def later(tmp_path):
     code = EXECUTABLE.read_bytes()
     for name in ("cluster", "program"):
         schema = (FORMATS / f"{name}.jsonl").read_bytes()
@@ -58,6 +57,19 @@ def small(executable, inputs="small.npz", **options):
     out = f"{executable.parent.name}-{inputs}"
     options = {"ranks": 2, "wrt": "x", "interpret": True, "out": out} | ADMIN | options
     return ask("gradient", "ring.ebb", inputs, executable=executable, **options)
+
+
+def small_by_form():
+    """Gives its job. The first controller converts the files."""
+    files = {"program": Path("ring.ebb").read_bytes(), "inputs": Path("small.npz").read_bytes()}
+    fields = files | {"wrt": b"x", "interpret": b""}
+    head = '--parting\r\nContent-Disposition: form-data; name="{}"\r\n\r\n'
+    body = b"".join(head.format(name).encode() + it + b"\r\n" for name, it in fields.items())
+    kind = {"Content-Type": "multipart/form-data; boundary=parting"}
+    caller = Caller(Path("cluster.json"))
+    status, answer = caller.ask("POST", "/v1/submit", body + b"--parting--\r\n", kind)
+    assert status == 200, answer
+    return answer["job"]
 
 
 def keep_asking(executable, expected, stop):
@@ -108,6 +120,7 @@ def test_no_job_is_lost_or_changes_its_build(node, desk, later):
             restart(machines, 2, later)
             assert "1 of 4 machines are left" in ebbtide("machines", **ADMIN).stdout
             assert small(later)["reused"]
+            assert small_by_form() == first["job"]
             restart(machines, 3, later)
             for number in range(4):
                 await_event(f"node{number}", "format_upgraded")

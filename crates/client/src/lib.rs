@@ -188,7 +188,7 @@ impl Client {
     }
 
     fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<EncodedJob<'a>> {
-        let job = submission.encode_for(detached, self.lags_in(&PROGRAM, |it| it.program)?)?;
+        let job = submission.encode(detached, self.lags_in(&PROGRAM, |it| it.program)?)?;
         if let (Some(machines @ 2..), Some(_)) = (submission.layout.machines, &self.link.embedded) {
             return Err(Error::Refused(format!(
                 "{machines} machines were asked for, and the embedded cluster has one; \

@@ -84,12 +84,8 @@ impl<'a> EncodedJob<'a> {
 }
 
 impl<'a> Submission<'a> {
-    pub fn encode(&self, detached: bool) -> Result<EncodedJob<'a>> {
-        self.encode_for(detached, false)
-    }
-
     /// If the cluster `lags`, the program is in the last release's format.
-    pub(crate) fn encode_for(&self, detached: bool, lags: bool) -> Result<EncodedJob<'a>> {
+    pub fn encode(&self, detached: bool, lags: bool) -> Result<EncodedJob<'a>> {
         let Self { program, inputs, options, layout, fresh, series, inputs_name, memo } = self;
         if options.max_recompute.is_nan() {
             return Err(Error::Rejected("max_recompute must be a number".into()));

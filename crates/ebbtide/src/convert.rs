@@ -2,6 +2,7 @@
 
 use crate::client::with_submission;
 use crate::{Error, Options, Outcome, Problem, Result, load_program};
+use ebbtide_protocol::sealed::PROGRAM;
 use ebbtide_protocol::stored;
 use serde::Serialize;
 use std::fs::File;
@@ -18,6 +19,8 @@ pub enum Conversion {
     Job {
         program: PathBuf,
         inputs: PathBuf,
+        /// The version of programs that the cluster reads. It is no option, so no form can name it.
+        version: Option<u32>,
         #[command(flatten)]
         options: Box<Options>,
     },
@@ -33,7 +36,12 @@ impl Conversion {
     pub fn run(&self) -> Result<()> {
         use ebbtide_protocol::Error::{Refused, Rejected, Unavailable};
         let done = match self {
-            Self::Job { program, inputs, options } => job(program, inputs, options),
+            Self::Job { program, inputs, version, options } => job(
+                program,
+                inputs,
+                options,
+                version.is_some_and(|it| it < PROGRAM.schema.version()),
+            ),
             Self::Result { into, model_layout } => result(into, *model_layout),
         };
         let Err(error) = done else { return Ok(()) };
@@ -48,7 +56,7 @@ impl Conversion {
     }
 }
 
-fn job(program: &Path, inputs: &Path, options: &Options) -> Result<()> {
+fn job(program: &Path, inputs: &Path, options: &Options, lags: bool) -> Result<()> {
     // The paths mean nothing to the user, who knows the files by their fields.
     let sent_as = |field| {
         move |error| match error {
@@ -62,7 +70,7 @@ fn job(program: &Path, inputs: &Path, options: &Options) -> Result<()> {
     let problem =
         Problem::from_npz_for(program, inputs, &options.wrt).map_err(sent_as("inputs"))?;
     with_submission(&problem, options, options.gradient_goal(), false, |job| {
-        let job = job.encode(true)?;
+        let job = job.encode(true, lags)?;
         Ok(answer(Ok(&job.spec), job.held()))
     })?
 }

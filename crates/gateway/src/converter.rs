@@ -40,14 +40,16 @@ impl Default for Converter {
 }
 
 impl Converter {
-    /// The job's distinct uploads then come in the order of their hashes.
+    /// The job's distinct uploads then come in the order of their hashes. Its program has this `version`.
     pub async fn job(
         &self,
         user: &str,
         [program, inputs]: &[Unnamed; 2],
         options: Vec<OsString>,
+        version: u32,
     ) -> Result<(Spec, Conversion<'_>)> {
-        let words = [vec!["job".into(), program.path().into(), inputs.path().into()], options];
+        let (program, inputs) = (program.path().into(), inputs.path().into());
+        let words = [vec!["job".into(), program, inputs, version.to_string().into()], options];
         let mut conversion = self.start(user, words.concat()).await?;
         Ok((in_time(conversion.answer()).await?, conversion))
     }

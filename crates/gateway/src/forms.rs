@@ -84,7 +84,9 @@ async fn take(
     options: Vec<OsString>,
     number: u64,
 ) -> Result<Status> {
-    let (mut spec, mut conversion) = converter.job(user, &files, options).await?;
+    // During an upgrade, the job may get an older build than this node's.
+    let version = node.formats().await?.program;
+    let (mut spec, mut conversion) = converter.job(user, &files, options, version).await?;
     (spec.request, spec.fresh) = (Some(number), spec.fresh.and(Some(number)));
     let uploads = BTreeMap::from_iter(spec.uploads().map(|upload| (upload.hash, upload)));
     let missing = match node.reserve(user, uploads.values().copied().collect()).await {
