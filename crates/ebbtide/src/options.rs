@@ -18,7 +18,7 @@ pub struct Options {
     /// Each rank's memory budget [default: as much as helps, of what the machines have]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
-    /// The most steps to repeat for each step of an unbroken run [default: 2]
+    /// The most steps to repeat for each step of the run [default: 2]
     #[arg(long, value_name = "X")]
     pub max_recompute: Option<f64>,
     /// A cap on each rank's snapshots and kept payloads on local disk; 0 keeps none [default:

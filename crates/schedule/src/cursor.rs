@@ -167,6 +167,19 @@ impl Cursor {
         self.schedule.snapshots
     }
 
+    /// As planned.
+    pub(crate) fn repeats_a_step(&self) -> f64 {
+        self.schedule.repeats() as f64 / self.schedule.steps.max(1) as f64
+    }
+
+    /// Those of the steps before `end`, if no states are left but the `durable` ones.
+    pub(crate) fn repeats_after_loss(&self, end: u64, durable: &[u64]) -> u64 {
+        let mut scout = self.clone();
+        scout.hold(Holding { groups: 0, can_write: true });
+        scout.turn(end, durable.into());
+        scout.repeats().map(|steps| steps.end - steps.start).sum()
+    }
+
     /// Leaves so many to early sweeps, which then use the disk for any more than `in_memory` steps.
     pub(crate) fn do_without(&mut self, snapshots: u64, in_memory: u64) {
         assert_eq!(self.depth(), 1, "it has stored states already");

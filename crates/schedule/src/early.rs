@@ -11,6 +11,8 @@ use std::collections::VecDeque;
 
 /// While a piece runs, it holds so many more states: its start, and one that is being written.
 const PASSING: u64 = 2;
+/// The repeats that it may add to each step of a first pass that has yet to end.
+const LATER_STEPS: f64 = 0.5;
 
 /// Where the turns between sweeping and reversing cut no batch of steps in two.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +54,8 @@ struct Sweep {
 
 impl Early {
     /// For a loop that has no states before `end` but the `durable` ones, which are in order. It takes
-    /// its room from a cursor that has stored nothing yet, unless that has too little.
+    /// its room from a cursor that has stored nothing yet, unless that has too little. A loss may
+    /// cost each step one more repeat than was planned, and it takes no room that would cost more.
     pub fn new(cursor: &mut Cursor, durable: &[u64], end: u64, rhythm: Rhythm) -> Option<Self> {
         let states = || durable.iter().copied().filter(|&state| state < end);
         let gaps = [0].into_iter().chain(states()).zip(states().chain([end]));
@@ -66,6 +69,15 @@ impl Early {
             // A disk level's stretches may leave no more. The queue hides a sweep of one or two.
             _ => (1, 2 * snapshots),
         };
+        let allowed = ((cursor.repeats_a_step() + 1.0) * end as f64) as u64;
+        let fits = |&room: &u64| {
+            let mut trial = cursor.clone();
+            trial.do_without(room, in_memory);
+            trial.repeats_after_loss(end, durable) <= allowed
+                && trial.repeats_a_step() <= cursor.repeats_a_step() + LATER_STEPS
+        };
+        let less = |&room: &u64| Some(room / 2).filter(|&room| room >= 2);
+        let room = std::iter::successors(Some(room), less).find(fits)?;
         cursor.do_without(room, in_memory);
         let (scout, sweeps, reversed, ready) = Default::default();
         Some(Self { rhythm, room, scout, sweeps, reversed, ready })

@@ -113,3 +113,21 @@ fn any_schedule_resumes_with_any_anchors() {
     }
     assert!(pieces > 3000, "{pieces}");
 }
+
+/// Early sweeps once took a quarter of the snapshots whatever that cost.
+#[test]
+fn a_loss_costs_each_remaining_step_at_most_one_more_repeat() {
+    for (steps, snapshots) in [(150, 8), (3500, 8), (1500, 20), (5000, 30), (4000, 60)] {
+        for period in [0, snapshots - 1, 2 * snapshots] {
+            let schedule = on_blocks(steps, snapshots, period);
+            for (at, anchors) in [(steps / 2, 0), (steps - 1, 0), (steps - 1, 1), (steps - 1, 9)] {
+                let durable = Vec::from_iter((1..=anchors).map(|n| n * at / 10));
+                for (is_reverse, left) in [(true, at), (false, steps)] {
+                    let repeats = carry_out(schedule, &durable, (at, is_reverse)).repeats;
+                    let most = (schedule.steepest() + 1.0) * left as f64;
+                    assert!(repeats as f64 <= most, "{repeats} from {at} of {schedule:?}");
+                }
+            }
+        }
+    }
+}
