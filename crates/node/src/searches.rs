@@ -21,8 +21,10 @@ impl Node {
     ) -> Result<Ran> {
         // Like any job, it goes on when the token that brought it is revoked.
         let bearer = Bearer::new(user, None);
-        let mut status = self.serve_as(bearer, self.submit_for_search(user, spec, new)).await??;
-        let began = self.status(user, calibration, Duration::ZERO).await?.times.submitted;
+        let Status { times, search, .. } = self.status(user, calibration, Duration::ZERO).await?;
+        let (began, is_waiting) = (times.submitted, search.is_some_and(|it| it.job.is_some()));
+        let submission = self.submit_for_search(user, spec, new, is_waiting);
+        let mut status = self.serve_as(bearer, submission).await??;
         while !status.stage.is_final() {
             status = self.status(user, status.job, STATUS_HOLD).await?;
         }
@@ -38,8 +40,17 @@ impl Node {
         user: &str,
         spec: &Spec,
         new: &[(Upload, Bytes)],
+        is_waiting: bool,
     ) -> Result<Status> {
         spec.check()?;
+        // A search that has paused asks again for a job that may end at any moment. A reservation
+        // would then take its result for one that has been read, and give it up to the quota.
+        if is_waiting
+            && let Ok(held) = self.reservations(user, &Vec::from_iter(spec.uploads())).await
+            && held.iter().all(|it| it.is_sent)
+        {
+            return self.enter(user, spec.clone(), held.iter().map(|it| it.blob).collect()).await;
+        }
         if self.ask_leader(LeaderRequest::Owns(user.into(), spec.clone().into())).await? {
             return self.enter(user, spec.clone(), Vec::new()).await;
         }
