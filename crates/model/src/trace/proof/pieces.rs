@@ -222,9 +222,7 @@ impl Forms<'_> {
         let mut found = Vec::new();
         for step in steps {
             let [own, all] = [(inst, self.tables), (step.inst, guide.tables)];
-            if own.1[inst.outs[0]].dtype != all.1[all.0.outs[0]].dtype
-                || inst.args.len() != step.args.len()
-            {
+            if inst.args.len() != step.args.len() {
                 continue;
             }
             let args = inst.args.iter().zip(&step.inst.args).zip(&step.args);

@@ -22,6 +22,17 @@ pub(super) struct Step<'a> {
     pub out: Form,
 }
 
+impl Step<'_> {
+    /// Whether it differs only in the names of its values.
+    fn repeats(&self, other: &Self, tables: &Tables) -> bool {
+        let [own, their] = [self.inst, other.inst];
+        let [values, theirs] = [own, their].map(|inst| inst.args.iter().chain(&inst.outs));
+        (own.site.line, &own.op, &self.args, self.out)
+            == (their.site.line, &their.op, &other.args, other.out)
+            && values.zip(theirs).all(|(&a, &b)| tables[a] == tables[b])
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Steps<'a> {
     pub list: Vec<Step<'a>>,
@@ -45,12 +56,14 @@ pub(super) struct Guide<'a> {
 
 /// The same for all instructions that may match, given the formula of the `first` argument.
 pub(super) fn key(inst: &Inst, tables: &Tables, first: u64) -> u64 {
-    match &inst.op {
+    let made = &tables[inst.outs[0]];
+    let how = match &inst.op {
         Op::Const(_) => hash(("const", &tables.sites[inst.site.line as usize])),
         Op::Read { input, .. } => hash(("read", input)),
         Op::Slice(_) | Op::Window { .. } => hash(("take", first)),
         op => hash((op.name(), first)),
-    }
+    };
+    hash((how, made.dtype, made.shape.len()))
 }
 
 impl<'a> Guide<'a> {
@@ -58,12 +71,25 @@ impl<'a> Guide<'a> {
         let Forms { tables, grid, steps, effects, .. } = Forms::of_serial(trace, rules, missed);
         let (steps, is_local) = (steps.unwrap_or_default(), !missed.is_empty());
         let (mut by_key, mut views) = (FxHashMap::<_, Vec<_>>::default(), FxHashMap::default());
-        let mut seen = FxHashSet::default();
-        for (nth, Step { inst, args, out }) in steps.list.iter().enumerate() {
+        let (mut seen, mut distinct) = (FxHashSet::default(), FxHashMap::<_, Vec<_>>::default());
+        for (nth, step @ Step { inst, args, out }) in steps.list.iter().enumerate() {
             let is_scalar = args.is_empty() && tables[inst.outs[0]].shape.is_empty();
             if is_scalar || !seen.insert((inst.outs[0], out.formula)) {
                 continue;
             }
+            // Nested solvers repeat a step thousands of times, and each repeat would match them all.
+            let each = inst.args.iter().zip(args);
+            let from = each.map(|(&x, it)| (it.formula, views.get(&(x, it.formula)).copied()));
+            let alike = distinct.entry((out.formula, Vec::from_iter(from))).or_default();
+            let earlier = alike.iter().copied().find(|&old| step.repeats(&steps.list[old], tables));
+            if let Op::Slice(_) | Op::Window { .. } | Op::Reshape | Op::Broadcast = inst.op {
+                views.insert((inst.outs[0], out.formula), earlier.unwrap_or(nth));
+            }
+            if earlier.is_some() {
+                continue;
+            }
+            // Equal constants are told apart by their order.
+            alike.extend((!matches!(inst.op, Op::Const(_))).then_some(nth));
             let mut first = inst.args.first().zip(args.first());
             by_key
                 .entry(key(inst, tables, first.map_or(0, |x| x.1.formula)))
@@ -73,9 +99,6 @@ impl<'a> Guide<'a> {
                 let view: &Step = &steps.list[view];
                 first = Some((&view.inst.args[0], &view.args[0]));
                 by_key.entry(key(inst, tables, view.args[0].formula)).or_default().push(nth);
-            }
-            if let Op::Slice(_) | Op::Window { .. } | Op::Reshape | Op::Broadcast = inst.op {
-                views.insert((inst.outs[0], out.formula), nth);
             }
         }
         Self { tables, tile: grid.map(Grid::tile), is_local, steps, by_key, views, effects }
