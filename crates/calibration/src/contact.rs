@@ -7,18 +7,21 @@
 //! then passes its bound by is cut off before the model sees it, and the next step takes it back.
 
 use crate::Controls;
-use crate::vector::{Vector, each, is_finite, most, quick_dot, update};
+use crate::vector::{Vector, each, is_finite, most, quick_dot, sum, update};
 use serde::{Deserialize, Serialize};
-use std::mem::swap;
+use std::mem::{replace, swap};
 use std::sync::Arc;
 
 /// The forces are good enough once they miss the bounds by this part of their step.
 pub const ROUGH: f64 = 1e-2;
-/// Until then they get about so many turns times cells, within these limits on the turns. Forces
-/// carry over from step to step, so few turns do. See journal/quick-rounds.md.
+/// Until then they get about so many turns times cells, within these limits on the turns.
 const WORK: usize = 1 << 23;
 const FEWEST_TURNS: usize = 10;
 const MOST_TURNS: usize = 2000;
+/// Poor forces cost gradients. So a large field gets up to so many turns, while each `FEWEST_TURNS` of
+/// them gain this part of what the step promises. See journal/quick-rounds.md.
+const NEEDED_TURNS: usize = 60;
+const WORTHWHILE: f64 = 0.1;
 
 /// What a point must keep for its Lagrangian, for each value in units of its scale.
 #[derive(Clone, Serialize, Deserialize)]
@@ -72,7 +75,18 @@ impl Room {
         inverse: impl Fn(&[f64]) -> Vector,
     ) -> Vector {
         let count = guess.len();
-        let unforced = controls.change(&inverse(gradient));
+        let (promise, unforced) = {
+            let step = inverse(gradient);
+            (quick_dot(gradient, &step) / 2.0, controls.change(&step))
+        };
+        // What the turns make greatest, but for a constant.
+        let dual = |(forces, change): &(Vector, Vector)| {
+            sum(count, |i| {
+                let bound = if forces[i] > 0.0 { self.up[i] } else { self.down[i] };
+                let borne = if forces[i] == 0.0 { 0.0 } else { forces[i] * bound };
+                (forces[i] - guess[i]) * (change[i] - unforced[i]) / 2.0 - borne
+            })
+        };
         let mut now = (guess.to_vec(), each(count, |i| -unforced[i]));
         let (mut before, mut run) = (now.clone(), 0.0);
         // A force for each unit of a miss. It starts high, and is cut to what the problem bears.
@@ -83,7 +97,14 @@ impl Room {
         }
         // These are large, and are kept from turn to turn.
         let [mut next, mut added, mut assumed, mut spare] = [(); 4].map(|()| vec![0.0; count]);
-        for _ in 0..(WORK / count).clamp(FEWEST_TURNS, MOST_TURNS) {
+        let (cheap, mut reached) = ((WORK / count).min(MOST_TURNS), f64::NEG_INFINITY);
+        for turn in 0..cheap.max(NEEDED_TURNS) {
+            if cheap < NEEDED_TURNS && turn.is_multiple_of(FEWEST_TURNS) {
+                let earlier = replace(&mut reached, dual(&now));
+                if turn >= cheap && reached - earlier < WORTHWHILE * promise {
+                    break;
+                }
+            }
             update(&mut spare, |i, _| self.miss(i, now.0[i], now.1[i]));
             let mut inputs = std::iter::zip(controls.greatest(&spare), controls.greatest(&now.1));
             if inputs.all(|(miss, change)| miss <= ROUGH * change) {
@@ -114,5 +135,41 @@ impl Room {
             swap(&mut before, &mut now);
         }
         now.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Control, Settings};
+    use std::cell::Cell;
+
+    #[test]
+    fn a_large_field_gets_more_turns_while_its_forces_hold_it_back() {
+        let count = WORK / FEWEST_TURNS;
+        let settings = Settings {
+            shape: vec![count],
+            free: vec![true; count],
+            wet: vec![true; count],
+            start: vec![0.0; count],
+            upper: Some(vec![1.0; count]),
+            scale: Some(vec![1.0; count]),
+            smoothing: vec![4.0],
+            ..Settings::default()
+        };
+        let controls = Controls::new(vec![Control::new(settings).unwrap()]);
+        let (zeros, units) = (vec![0.0; count], vec![1.0; count]);
+        // A few values are past their bound, and a pull on the others promises a gain.
+        let room = controls.room(&each(count, |i| f64::from(i < 100)));
+        let turns = |pull: f64| {
+            let (gradient, calls) = (each(count, |i| pull * f64::from(i > 1000)), Cell::new(0));
+            room.forces(&controls, &units, (&zeros, &gradient), |x| {
+                calls.set(calls.get() + 1);
+                x.to_vec()
+            });
+            calls.get() - 1
+        };
+        assert!(turns(1e-6) > 2 * FEWEST_TURNS);
+        assert_eq!(turns(0.1), FEWEST_TURNS);
     }
 }
