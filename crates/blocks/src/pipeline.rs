@@ -390,21 +390,6 @@ impl Pipeline {
         })
     }
 
-    /// The layered results that a stage could write straight to their buffers. It has no margin
-    /// along the row, and no later turn reads them.
-    pub fn made_in_place(&self) -> impl Iterator<Item = usize> {
-        let is_stored = |made: usize| {
-            self.calls
-                .iter()
-                .any(|it| matches!(it.action, Action::Store { value } if value == made))
-        };
-        let calls = self.calls.iter().filter(|call| call.margin.0[1] == [0, 0]);
-        calls.flat_map(|call| call.made.iter().map(|made| made.0)).filter(move |&made| {
-            let Value { layers, rows, .. } = self.values[made];
-            layers > 1 && rows.is_some_and(|[oldest, newest]| oldest == newest) && is_stored(made)
-        })
-    }
-
     /// Roughly, the instructions for one group.
     pub fn work(&self) -> usize {
         self.calls.iter().map(|call| call.work).sum()

@@ -25,15 +25,13 @@ pub struct Rotation {
     pub next: Vec<u32>,
     /// By stored value, the entry of the row after its newest. That is found anew in each turn.
     pub arrivals: FxHashMap<usize, usize>,
-    /// The results that have an entry to themselves, which a turn may point at their buffers.
-    pub outlets: Vec<(usize, usize)>,
     /// The entries of all the calls' arguments, one call after another.
     pub arguments: Vec<u32>,
 }
 
 impl Rotation {
     /// If stored rows with some layers `linger`, each is left alone until the next one is stored.
-    pub fn new(pipeline: &Pipeline, streams: bool, linger: impl Fn(usize) -> bool) -> Self {
+    pub fn new(pipeline: &Pipeline, linger: impl Fn(usize) -> bool) -> Self {
         let Pipeline { values, calls, classes, .. } = pipeline;
         let rows = |value: usize| values[value].rows.expect("it is used");
         // Rows are named by their value, and by how far they are from the turn's own.
@@ -54,14 +52,7 @@ impl Rotation {
             lasting.extend((oldest..=newest).map(|row| (value, row)));
             arrivals.insert(value, places[&(value, newest + 1)]);
         }
-        let mut outlets = Vec::new();
-        for value in pipeline.made_in_place().filter(|_| !streams) {
-            outlets.push((value, add(Entry::Ring(values[value].layers))));
-            places.extend(outlets.last().map(|&(_, entry)| ((value, rows(value)[1]), entry)));
-        }
-        let rotates = |value: usize| outlets.iter().all(|outlet| outlet.0 != value);
-        let mut releases = releases(pipeline, linger);
-        releases.iter_mut().for_each(|rows| rows.retain(|row| rotates(row.0)));
+        let releases = releases(pipeline, linger);
         for &(value, oldest) in releases.iter().flatten() {
             for row in oldest..rows(value)[1] {
                 places.insert((value, row), add(Entry::Ring(values[value].layers)));
@@ -74,7 +65,7 @@ impl Rotation {
         let [mut spare, mut borrowed] = [(); 2].map(|()| vec![Vec::new(); classes.len()]);
         let mut arguments = Vec::new();
         for (call, released) in calls.iter().zip(releases) {
-            for &(value, dy) in call.made.iter().filter(|made| rotates(made.0)) {
+            for &(value, dy) in &call.made {
                 let class = values[value].class;
                 let entry = spare[class].pop().unwrap_or_else(|| {
                     let entry = add(Entry::Ring(classes[class]));
@@ -102,7 +93,7 @@ impl Rotation {
             assert_eq!(borrowed.len(), spare.len(), "a turn frees as many rows as it makes");
             borrowed.iter().zip(spare.iter().rev()).for_each(|(&to, &from)| next[to] = from as u32);
         }
-        Self { entries, next, arrivals, outlets, arguments }
+        Self { entries, next, arrivals, arguments }
     }
 }
 

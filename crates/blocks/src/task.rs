@@ -5,7 +5,7 @@ mod outflow;
 use crate::area::{groups, meet};
 use crate::margin::Margin;
 use crate::memory::Line;
-use crate::pipeline::{Action, Call, Pipeline, Value};
+use crate::pipeline::{Action, Pipeline, Value};
 use crate::queue::Work;
 use crate::rings::Rings;
 use crate::rotation::{Entry, Rotation};
@@ -63,16 +63,6 @@ struct Fetch {
     lines: Range<usize>,
 }
 
-/// A result that is made in its buffer, in the turns in which its stage makes no more than is stored.
-struct Outlet {
-    /// Its place in the table, and the row that serves in other turns.
-    entry: usize,
-    ring: *mut Line,
-    value: usize,
-    /// The steps that make it, and that store it.
-    steps: [usize; 2],
-}
-
 pub struct Task {
     sweep: Arc<Sweep>,
     rotation: Arc<Rotation>,
@@ -82,7 +72,6 @@ pub struct Task {
     mark: Mark,
     steps: Vec<Step>,
     fetches: Vec<Fetch>,
-    outlets: Vec<Outlet>,
     /// Whether its rows are flat and all its own. They lie end to end, so the processor prefetches them.
     is_foreseen: bool,
     outflow: Outflow,
@@ -120,7 +109,7 @@ impl Task {
         let linger = |layers| lingers(&sweep, layers);
         let leaving = pipeline.results().filter(|&layers| linger(layers));
         let rotation = pipeline.rotations[leaving.clone().count().min(1)]
-            .get_or_init(|| Rotation::new(&pipeline, sweep.plan.streams, linger).into())
+            .get_or_init(|| Rotation::new(&pipeline, linger).into())
             .clone();
         let is_flat = !sweep.plan.streams && values.iter().all(|it| it.layers <= FLAT_LAYERS);
         let abreast = sweep.tiling.tiles.iter().filter(|it| !meet(&it.y, &tile.y).is_empty());
@@ -182,14 +171,6 @@ impl Task {
             }
         }));
         assert!(used <= capacity);
-        let outlets = Vec::from_iter(rotation.outlets.iter().map(|&(value, entry)| {
-            let maker = calls.iter().position(|call| call.made.iter().any(|it| it.0 == value));
-            let stores =
-                |call: &Call| matches!(call.action, Action::Store { value: it } if it == value);
-            let steps =
-                [maker, calls.iter().position(stores)].map(|it| it.expect("it is a result"));
-            Outlet { entry, ring: table[entry], value, steps }
-        }));
         let partials = sweep.works.iter().map(|_| Partial::default()).collect();
         Self {
             is_foreseen,
@@ -200,7 +181,6 @@ impl Task {
             mark,
             steps,
             fetches,
-            outlets,
             outflow,
             scratch,
             table,
@@ -216,7 +196,6 @@ impl Task {
         for turn in self.turn..until {
             self.turn = turn;
             self.find_next_rows();
-            self.open_outlets();
             let (mut arguments, mut fetched) = (&rotation.arguments[..], 0);
             for nth in 0..self.steps.len() {
                 let (own, rest) = arguments.split_at(self.steps[nth].arguments as usize);
@@ -273,19 +252,6 @@ impl Task {
             let some =
                 lines.clone().step_by(LINES_MAPPED_TOGETHER).chain(lines.clone().next_back());
             some.for_each(|at| prefetch(self.table[*entry as usize].wrapping_add(at)));
-        }
-    }
-
-    fn open_outlets(&mut self) {
-        let Sweep { layout, homes, .. } = &*self.sweep;
-        for &Outlet { entry, ring, value, steps } in &self.outlets {
-            let [maker, store] = steps.map(|nth| &self.steps[nth]);
-            let [made, stored] =
-                [maker, store].map(|it| computed(layout, &it.area, self.turn + it.lead, it.ahead));
-            self.table[entry] = match made == stored {
-                true => home(layout, homes[value], store.layers as usize, self.turn + store.lead),
-                false => ring,
-            };
         }
     }
 
@@ -347,7 +313,7 @@ impl Task {
                 self.mark.taken[node] = y + 1;
             }
             Action::Verify { .. } => {
-                // SAFETY: as for a sink. A stage has made the value, so no other task has these groups.
+                // SAFETY: as for a sink. A stage has made the value, so it lies in this task's ring.
                 let row = unsafe { &mut *part(rows[0]) };
                 let first = x.start * GROUP as i32;
                 let columns = step.area.columns.start - first..step.area.columns.end - first;
@@ -360,7 +326,6 @@ impl Task {
                 unsafe {
                     match sweep.plan.streams {
                         true => stream(from.cast(), to, from.len()),
-                        false if from.cast() == to => {}
                         false => to.copy_from_nonoverlapping(from.cast(), from.len()),
                     }
                 }
