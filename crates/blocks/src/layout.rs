@@ -32,7 +32,8 @@ pub struct Layout {
     lanes: [Vec<u8>; 2],
     /// For each group, the nearest computed ones: at or after it, and the end of that at or before.
     nearest: Vec<[i32; 2]>,
-    rows: Vec<Row>,
+    /// For each row, where its group 0 would be.
+    starts: Vec<isize>,
     /// The groups of one layer, with the slack at both ends.
     pub(crate) size: usize,
     /// The greatest size that the block can have. All its buffers have that, and so suit any division.
@@ -40,13 +41,6 @@ pub struct Layout {
     cost: usize,
     /// How the elements lie within a group.
     pub(crate) vector: Lanes,
-}
-
-struct Row {
-    /// Where its group 0 would be.
-    start: isize,
-    /// The groups that it computes, unless there is land between them.
-    water: Option<Range<i32>>,
 }
 
 impl Layout {
@@ -63,7 +57,7 @@ impl Layout {
         let lanes = [Frame::EXACT_HALOS, Frame::COMPUTED_HALOS]
             .map(|halos| grown(frame, halos * frame.halo, &held, [rows, groups]));
         let slack = slack(columns);
-        let (mut nearest, mut places) = (vec![[0; 2]; rows * groups], Vec::new());
+        let (mut nearest, mut starts) = (vec![[0; 2]; rows * groups], Vec::new());
         let mut size = slack;
         for (lanes, nearest) in lanes[1].chunks(groups).zip(nearest.chunks_mut(groups)) {
             let (mut next, mut end) = (groups as i32, 0);
@@ -72,10 +66,7 @@ impl Layout {
                 next = if lanes[back] == 0 { next } else { back as i32 };
                 (nearest[x][1], nearest[back][0]) = (end, next);
             }
-            let water = next.min(end)..end;
-            let has_gaps = lanes[water.start as usize..end as usize].contains(&0);
-            let start = size as isize - water.start as isize;
-            places.push(Row { start, water: (!has_gaps).then_some(water) });
+            starts.push(size as isize - next.min(end) as isize);
             size += (end - next).max(0) as usize;
         }
         let own = division.own(block).meet(&held).within(&held);
@@ -91,7 +82,7 @@ impl Layout {
             groups,
             lanes,
             nearest,
-            rows: places,
+            starts,
             size,
             capacity,
             cost: 0,
@@ -165,18 +156,15 @@ impl Layout {
         if !(0..self.shape[0] as i32).contains(&y) || from >= to {
             return 0..0;
         }
-        // The table of the nearest groups is too large to stay in a cache.
-        if let Some(water) = &self.rows[y as usize].water {
-            return area::meet(water, &x);
-        }
         let row = &self.nearest[y as usize * self.groups..];
-        row[from as usize][0]..row[to as usize - 1][1]
+        let start = row[from as usize][0];
+        start..row[to as usize - 1][1].max(start)
     }
 
     /// A row beyond the frame is taken for the last one, since it is only garbage that reads it.
     #[inline]
     pub(crate) fn start(&self, y: i32) -> isize {
-        self.rows[y.clamp(0, self.shape[0] as i32 - 1) as usize].start
+        self.starts[y.clamp(0, self.shape[0] as i32 - 1) as usize]
     }
 
     #[inline]
