@@ -121,6 +121,7 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 - [What holds the reversed step: its rings](rings-and-factors.md)
 - [The time round the stages](round-the-stages.md)
 - [The time between stages](between-stages.md)
+- [Tuning the sweeps, and where their time is left](tuning-sweeps.md)
 
 ## Blocks on several machines
 

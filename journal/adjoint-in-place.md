@@ -53,7 +53,7 @@ These are the coastal adjoint's times with AVX-512, mostly beside a busy sibling
 | The new prices | 0.82 | 630 |
 | Everything | 1 | 682 |
 
-End layers in registers were not timed apart. Alone on a core, the adjoint went from 2,230 cycles to 1,910, and the hand-written one takes 1,330.
+End layers in registers were [timed later](tuning-sweeps.md#earlier-changes-each-by-itself). Alone on a core, the adjoint went from 2,230 cycles to 1,910, and the hand-written one takes 1,330.
 The prices were set by hand, between those of a core alone and those of a shared one: an operation went from 0.12 to 0.2, and a load from 0.42 to 0.3.
 
 | Ratios, in a quieter minute | Adjoint, AVX-512 | AVX2 | Forward, AVX-512 | AVX2 | The passes' processor time, s |

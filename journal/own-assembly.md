@@ -6,6 +6,7 @@ With AVX2 the coastal model's forward stages took 236 instructions for a vector 
 In the main loop, the Rust compiler broadcast ten constants in every layer, and kept five of its seven carries on the stack.
 
 The figures here were taken with multiply-adds in the forward step, which [have since been removed](forward-multiply-adds.md#why-they-are-out-again).
+Without them, the assembly [gains 3 to 9%](tuning-sweeps.md#earlier-changes-each-by-itself) of a forward sweep.
 
 ## What limits a loop
 

@@ -57,7 +57,7 @@ WENO's took 1.05, because a cell's own terms were added to the sum one by one. T
 A regional model's adjoint takes **1.06** of its earlier time, and its forward step 0.87. Without the forward step's multiply-adds that adjoint takes 0.99, and without the order by stage 1.12. The search gives its kernels few moves.
 
 **A stage writes a result straight to its buffer,** in every turn in which it makes no more groups than are stored, unless the sweep streams. Among two blocks of 181 x 181, copies went from 3.6% of the reverse pass's samples to 1.5%.
-The stages then wait for those lines themselves, so the gain is at most 2%.
+The stages then wait for those lines themselves, so the gain is at most 2%. Timed by itself it gained nothing, and [it was deleted](tuning-sweeps.md#earlier-changes-each-by-itself).
 
 ## Beside 0.4.0
 

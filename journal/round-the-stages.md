@@ -61,7 +61,7 @@ In these virtual machines, a load from a new page took 358 ns. Each new row cost
 | A dense source reads each layer in one run | Zen 5, the sources of a first pass with 160 layers, in two trials | 1,540 | 717 |
 
 In an earlier trial on Zen 3, asking for pages together gained 2%, and in one on a disturbed host it lost 5%.
-Rows without land between their ends also no longer look in the table of nearest groups. That was not timed apart.
+Rows without land between their ends also no longer look in the table of nearest groups. That gained nothing, and [was deleted](tuning-sweeps.md#earlier-changes-each-by-itself).
 
 Four steps move about 93 lines for each group and step, where two move 139. But they have wider margins and nearly twice the rings, which could cost another model more than it gains. So `tiling::cost` prices a sweep, and a lone block
 halves its steps while that is cheaper. A line to or from memory counts as 8 instructions, between the 6 of Zen 3 and the 16 of Zen 5. The coastal model keeps four steps, and the suite's tracers reverse two. No other model has checked these prices.
