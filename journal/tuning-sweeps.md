@@ -8,7 +8,7 @@ A small block on 8 cores did a cell much sooner than the main grid on 32, so we 
 ## How it was measured
 
 Variants took turns in a random order within one job, every one to six batches. A figure is the median of a thread's nanoseconds for one step of 8 columns and 16 layers, so it leaves out waiting and first touches.
-Each trial ran once. Equal variants agreed within 3% on an idle Zen 3 with AVX2, and within 6% on a loaded Zen 4, and a job's checksum was the same with other variants.
+Each trial ran once. Equal variants agreed within 3% on an idle Zen 3 with AVX2, and mostly within 6% on a loaded Zen 4. A job's checksum was the same with other variants.
 The commit "Keep the switches with which sweeps and stages took turns, as a patch" has the switches and the script.
 
 ## The traffic, and the roofline
@@ -28,11 +28,15 @@ the third-level cache, and takes no credit for fields that stay in it.
 
 With 1.15 repeats for each step, the whole job moves 29 TB, where the hand-written sweep moves 14. That takes 240 s at 120 GB/s.
 
-**Memory is not the limit, though a repeat comes within 1.6 of it.** With twice the traffic, the first pass took only 9% longer, and with 1.4 times as much, the adjoint took 7% longer. Less traffic gained nothing.
+**Memory's bandwidth is not the limit, though a repeat comes within 1.6 of it.** With twice the traffic, the first pass took only 9% longer, and with 1.4 times as much, the adjoint took 7% longer. Less traffic gained nothing.
 On 8 threads of the loaded Zen 4, the main grid took 1,320, 1,200 and 2,350 ns, and the small block a few minutes earlier 1,460, 1,380 and 2,610. So it is the number of threads that slows each, and not the size of the grid.
 Two of them [share a core](own-assembly.md#what-limits-a-loop). We could not part that from their sharing of the third-level cache.
 
-Half of the adjoint is therefore its instructions, a quarter is its rings' way through the caches, and a quarter is margins, memory, checksums and the walk together.
+**With AVX-512 the account is less complete.** On all 32 cores of the loaded Zen 4 the three sweeps took 1,350, 1,570 and 3,190 ns, and so moved 44, 85 and 64 GB/s, where a probe read 187 and streamed 163.
+Two steps in a sweep cost 17% forward and 7% in the adjoint, and longer sweeps gained nothing. But 32 copies of `bench/stages.rs` took only 700 to 930 ns forward and 1,380 to 1,630 in the adjoint, in their slow rounds.
+Those copies spend much of their time in filling their rings, so they share a core more lightly than lanes do. We have not found how much of the other half is that, and how much is the caches and memory.
+
+On Zen 3, half of the adjoint is its instructions, a quarter is its rings' way through the caches, and a quarter is margins, memory, checksums and the walk together.
 In a profile of a whole gradient on Zen 4, stages had 78% of the samples, the system 8%, checksums 4%, the walk 3%, and streaming, sums and the test for NaNs 2%. No instruction had over 2%.
 
 **The first pass has not gained, because it does what it did.** It [rounds as it is written](forward-multiply-adds.md#why-they-are-out-again), so it has the release's 117 operations a layer, and
