@@ -1,24 +1,10 @@
 """A dict whose order only the job knows may be used in any way to which the order is no matter."""
 
-import types
-
 import numpy as np
 import pytest
+from plain_python import PLAIN
 
 import ebbtide as eb
-
-
-def plain_loop(step, state, turns):
-    for n in range(turns):
-        state = step(state, n)
-    return state
-
-
-PLAIN = types.SimpleNamespace(
-    when=lambda condition, then, otherwise: then() if condition else otherwise(),
-    for_loop=plain_loop,
-    time_loop=plain_loop,
-)
 
 
 def terms(x, order):

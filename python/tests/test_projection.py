@@ -2,7 +2,8 @@
 
 import numpy as np
 import pytest
-from complex_step import plain_loop, slopes
+from complex_step import slopes
+from plain_python import plain_loop
 
 import ebbtide as eb
 

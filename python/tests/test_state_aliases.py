@@ -4,10 +4,10 @@ gives in plain Python, or is refused."""
 import contextlib
 import dataclasses
 import random
-import types
 
 import numpy as np
 import pytest
+from plain_python import PLAIN
 
 import ebbtide as eb
 
@@ -22,18 +22,6 @@ def weigh(a, b):
     return 3 * a + b
 
 
-def plain_loop(step, state, turns):
-    for n in range(turns):
-        state = step(state, n)
-    return state
-
-
-PLAIN = types.SimpleNamespace(
-    when=lambda condition, then, otherwise: then() if condition else otherwise(),
-    for_loop=plain_loop,
-    time_loop=plain_loop,
-    custom_gradient=lambda rule: lambda function: function,
-)
 # How to build one, name a field, and take its fields in order.
 KINDS = [
     ("Pair({}, {})", "Pair({}, {})", "{}.{}", "({0}.u, {0}.v)"),

@@ -5,14 +5,9 @@ from collections import namedtuple
 
 import numpy as np
 import pytest
+from plain_python import plain_loop
 
 import ebbtide as eb
-
-
-def plain_loop(step, state, steps):
-    for n in range(steps):
-        state = step(state, n)
-    return state
 
 
 def while_loop(step, state, steps):

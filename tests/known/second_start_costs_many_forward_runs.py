@@ -13,15 +13,12 @@ adjoints already. That costs a copy of the cotangents in each step. A model whos
 needs care stays slow.
 """
 
-import atexit
-import subprocess
 import sys
-import time
 from functools import partial
 
 import numpy as np
-import psutil
-from store_nodes import EBBTIDE, Node, await_up, finish, init, report
+from processor_time import least_times
+from store_nodes import finish, report
 
 import ebbtide as eb
 
@@ -29,14 +26,6 @@ sys.path.insert(0, ".")
 from bench.suite import models
 
 STEPS = 600
-node = Node("node")
-file = init([node])
-line = [EBBTIDE, "node", "--dir", node.folder, "--address", node.address, "--cluster", file]
-node.process = subprocess.Popen(
-    [*line, "--threads", "1", "--memory", "2GiB"], stderr=subprocess.DEVNULL
-)
-atexit.register(node.stop)
-await_up(file, 1)
 
 
 def dye(comm, inputs):
@@ -44,24 +33,6 @@ def dye(comm, inputs):
     models.weno(eb, np, comm, inputs)
     grid = eb.Grid(comm, inputs["dye"].shape[1:], halo=3, periodic=True)
     eb.add_misfit(1 / (1 + 0.5 / grid.read(inputs["dye"])))
-
-
-def spent():
-    family = [process := psutil.Process(node.process.pid), *process.children(recursive=True)]
-    return sum(sum(each.cpu_times()[:4]) for each in family)
-
-
-def least_times(runs, rounds=4):
-    """The least processor time of each run, and its result. They take turns, and the first
-    round also compiles."""
-    times, results = dict.fromkeys(runs, np.inf), {}
-    for _ in range(rounds):
-        for name, run in runs.items():
-            before = spent()
-            results[name] = run(cluster=file, fresh=True, progress=False)
-            time.sleep(0.2)
-            times[name] = min(times[name], spent() - before)
-    return times, results
 
 
 usual = {"dye": np.random.default_rng(0).uniform(0.5, 1.5, (8, 48, 48)), "steps": STEPS}

@@ -1,7 +1,7 @@
-//! Ways to disturb a run, for tests only.
+//! Ways to disturb a run, and stand-ins for its surroundings. They are for tests only.
 
 use crate::exchange::scramble;
-use crate::{Transport, Volume, Worker, tcp};
+use crate::{Disk, Transport, Volume, Worker, tcp};
 use rustls::pki_types::{PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -23,6 +23,27 @@ pub struct Disturbance {
     pub delays: Option<u64>,
     /// Open choices take whatever came first, so that runs differ.
     pub arrival_order: bool,
+}
+
+#[derive(Default)]
+pub struct MemoryDisk(pub Mutex<Vec<u8>>);
+
+impl Disk for MemoryDisk {
+    fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        let mut disk = self.0.lock().unwrap();
+        disk.extend(bytes);
+        Ok((disk.len() - bytes.len()) as u64)
+    }
+
+    fn replace(&self, offset: u64, bytes: &[u8]) -> io::Result<u64> {
+        self.0.lock().unwrap()[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        Ok(offset)
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
+        Ok(())
+    }
 }
 
 /// A seeded stream of random numbers.

@@ -338,22 +338,11 @@ impl Controller {
 mod tests {
     use super::*;
     use ebbtide_protocol::timeouts::HINT_KEPT;
-    use ebbtide_protocol::{Capacity, Vectors};
 
     fn large_cluster() -> Ledger {
         let mut ledger = Ledger::default();
-        let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Sse2 };
         for id in 1..=1000 {
-            let address = format!("{id}:1");
-            let member = Member {
-                id,
-                boot: id,
-                address,
-                capacity,
-                down_since: None,
-                zone: None,
-                builds: Vec::new(),
-            };
+            let member = Member { address: format!("{id}:1"), ..crate::tests::member(id, 1, 1) };
             ledger.apply(id, Command::Join(member)).unwrap();
         }
         ledger

@@ -5,6 +5,7 @@
 
 mod answers;
 mod archive;
+mod beats;
 mod clock;
 mod cuts;
 mod dashboard;
@@ -46,9 +47,8 @@ mod vigil;
 mod voters;
 mod witnesses;
 
-pub use answers::{
-    Allocation, Beat, EpochStatus, Former, LeaderRequest, Role, Scratch, StoreStatus, View,
-};
+pub use answers::LeaderRequest;
+pub use beats::{Allocation, Beat, EpochStatus, Former, Role, Scratch, StoreStatus, View};
 pub use dashboard::{DashboardQuery, Filter};
 pub use environment::{Environment, Probe, Request};
 pub use leases::Bulletin;

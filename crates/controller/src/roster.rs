@@ -95,20 +95,9 @@ impl Rosters {
 mod tests {
     use super::*;
     use crate::ledger::Command;
-    use ebbtide_protocol::{Capacity, Vectors};
 
     fn join(id: NodeId, host: u64) -> Command {
-        let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Sse2 };
-        let address = format!("{host}:1");
-        Command::Join(Member {
-            id,
-            boot: id,
-            address,
-            capacity,
-            down_since: None,
-            zone: None,
-            builds: Vec::new(),
-        })
+        Command::Join(Member { address: format!("{host}:1"), ..crate::tests::member(id, 1, 1) })
     }
 
     #[test]

@@ -188,31 +188,11 @@ fn bare(
     let series = claim.and_then(|(owner, claim)| Some((owner.clone(), claim.series.clone()?)));
     let (series_owner, series) = series.unzip();
     Status {
-        job,
-        stage: Stage::Failed(Error::CANCELLED),
-        progress: Progress::default(),
-        steps: 0,
-        machines: 0,
-        nodes: Vec::new(),
-        efforts: Vec::new(),
-        recoveries: 0,
-        checkpoint: None,
-        resumed_from: None,
-        note: None,
         owners: known(ledger, user, owners).map(|(owner, _)| owner.clone()).collect(),
         series,
         series_owner,
         names: claim.map(|(_, claim)| claim.names.clone()).unwrap_or_default(),
-        place: None,
-        express: false,
-        times,
-        ranks,
-        cores: 0,
-        kind: None,
-        was_saved: false,
-        misfit: None,
-        reused: false,
-        search: None,
+        ..Status::new(job, Stage::Failed(Error::CANCELLED), ranks, times)
     }
 }
 

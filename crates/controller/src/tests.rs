@@ -45,7 +45,7 @@ fn spec(ranks: u32) -> Spec {
     }
 }
 
-fn member(boot: Boot, cores: usize, memory_bytes: u64) -> Member {
+pub(crate) fn member(boot: Boot, cores: usize, memory_bytes: u64) -> Member {
     let capacity = Capacity { cores, memory_bytes, vectors: Vectors::Avx2 };
     Member {
         id: boot,

@@ -453,11 +453,11 @@ pub struct Effort {
 }
 
 impl Status {
-    /// For a client's watcher, while the job's inputs are on their way.
-    pub fn unsent(spec: &Spec, note: String) -> Self {
+    /// That of a job of which nothing else is known.
+    pub fn new(job: JobId, stage: Stage, ranks: u32, times: Times) -> Self {
         Self {
-            job: spec.identity().into(),
-            stage: Stage::Queued,
+            job,
+            stage,
             progress: Progress::default(),
             steps: 0,
             machines: 0,
@@ -466,21 +466,33 @@ impl Status {
             recoveries: 0,
             checkpoint: None,
             resumed_from: None,
-            note: Some(note),
+            note: None,
             owners: Vec::new(),
-            series: spec.series.clone(),
+            series: None,
             series_owner: None,
-            names: spec.names.clone(),
+            names: Names::default(),
             place: None,
             express: false,
-            times: Times { submitted: ebbtide_contract::wall_clock(), started: None, ended: None },
-            ranks: spec.ranks,
+            times,
+            ranks,
             cores: 0,
-            kind: Some(spec.kind()),
+            kind: None,
             was_saved: false,
             misfit: None,
             reused: false,
             search: None,
+        }
+    }
+
+    /// For a client's watcher, while the job's inputs are on their way.
+    pub fn unsent(spec: &Spec, note: String) -> Self {
+        let times = Times { submitted: ebbtide_contract::wall_clock(), started: None, ended: None };
+        Self {
+            note: Some(note),
+            series: spec.series.clone(),
+            names: spec.names.clone(),
+            kind: Some(spec.kind()),
+            ..Self::new(spec.identity().into(), Stage::Queued, spec.ranks, times)
         }
     }
 

@@ -1,7 +1,8 @@
 //! A model's mistakes end the job with the same message on every worker and in every run.
 
 use crate::rank::{Rank, reserve};
-use crate::simulation::{MemoryDisk, Simulation, always, first_pass};
+use crate::simulation::{Simulation, always, first_pass};
+use ebbtide_comm::testing::MemoryDisk;
 use ebbtide_comm::{Disk, Fault, Halt, Pass, Worker};
 use ebbtide_ir::{ANY, DType, Group};
 use std::io;

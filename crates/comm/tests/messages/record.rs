@@ -1,7 +1,8 @@
 //! The record's size, its text, and its time on disk.
 
 use crate::rank::Rank;
-use crate::simulation::{MemoryDisk, Simulation, first_pass};
+use crate::simulation::{Simulation, first_pass};
+use ebbtide_comm::testing::MemoryDisk;
 use ebbtide_comm::{Disk, Fault, FileDisk, Halt, Pass, RecordLimits};
 use ebbtide_ir::ANY;
 use std::sync::Arc;

@@ -1,13 +1,12 @@
 //! Runs the real exchanges on one thread, in an order that a seed decides.
 
 use crate::rank::{Rank, reserve};
-use ebbtide_comm::testing::{Dice, Disturbance};
+use ebbtide_comm::testing::{Dice, Disturbance, MemoryDisk};
 use ebbtide_comm::{
-    Config, Disk, Exchange, Halt, Host, Pass, Receiver, RecordLimits, Reserve, Transport, Worker,
+    Config, Exchange, Halt, Host, Pass, Receiver, RecordLimits, Reserve, Transport, Worker,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
-use std::io;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
 
@@ -46,27 +45,6 @@ impl Transport for Outbox {
         for (to, bytes) in std::mem::take(&mut *self.queued.lock().unwrap()) {
             self.flushed.lock().unwrap().entry(to).or_default().extend(bytes);
         }
-    }
-}
-
-#[derive(Default)]
-pub struct MemoryDisk(pub Mutex<Vec<u8>>);
-
-impl Disk for MemoryDisk {
-    fn append(&self, bytes: &[u8]) -> io::Result<u64> {
-        let mut disk = self.0.lock().unwrap();
-        disk.extend(bytes);
-        Ok((disk.len() - bytes.len()) as u64)
-    }
-
-    fn replace(&self, offset: u64, bytes: &[u8]) -> io::Result<u64> {
-        self.0.lock().unwrap()[offset as usize..][..bytes.len()].copy_from_slice(bytes);
-        Ok(offset)
-    }
-
-    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
-        Ok(())
     }
 }
 

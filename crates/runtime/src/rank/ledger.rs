@@ -273,28 +273,7 @@ pub(super) fn read_checked(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::sync::Mutex;
-
-    #[derive(Default)]
-    struct MemoryDisk(Mutex<Vec<u8>>);
-
-    impl Disk for MemoryDisk {
-        fn append(&self, bytes: &[u8]) -> io::Result<u64> {
-            let mut all = self.0.lock().unwrap();
-            all.extend(bytes);
-            Ok((all.len() - bytes.len()) as u64)
-        }
-
-        fn replace(&self, offset: u64, bytes: &[u8]) -> io::Result<u64> {
-            self.0.lock().unwrap()[offset as usize..][..bytes.len()].copy_from_slice(bytes);
-            Ok(offset)
-        }
-
-        fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-            bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
-            Ok(())
-        }
-    }
+    use ebbtide_comm::testing::MemoryDisk;
 
     impl Ledger {
         fn entries(&self, disk: &MemoryDisk) -> io::Result<Vec<Entry>> {

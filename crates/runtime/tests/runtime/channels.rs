@@ -1,6 +1,6 @@
 //! A periodic grid on blocks, with a solver, zonal sums and extremes.
 
-use crate::divisions::machines;
+use crate::divisions::assert_like_plain_ranks_in_any_division;
 use crate::models::wave;
 use crate::*;
 use ebbtide_model::*;
@@ -33,26 +33,5 @@ fn channel(ranks: usize) -> Case {
 
 #[test]
 fn any_division_has_the_interpreters_bits_and_the_answer_of_plain_ranks() {
-    let (expected, mut plain) = (channel(1).outcome().unwrap(), channel(4));
-    assert!(matches!(std::mem::take(&mut plain.program.blocks), ebbtide_ir::Blocks::Whole(_)));
-    let plain = plain.outcome().unwrap();
-    assert_close(expected.misfit, plain.misfit, 1e-12);
-    for (name, gradient) in &plain.gradients {
-        let most = gradient.elements.iter().fold(0.0, |most, x| x.abs().max(most));
-        let mut each = gradient.elements.iter().zip(&expected.gradients[name].elements[..]);
-        assert!(most > 0.0 && each.all(|(a, b)| (a - b).abs() <= 1e-10 * most), "{name}");
-    }
-    let case = channel(6).compiled();
-    for speeds in [&[1.0][..], &[1.0, 2.0, 0.5]] {
-        let job = case.lean(&machines(speeds));
-        assert_eq!(job.pieces.len(), speeds.len());
-        let outcome = case.run(&job, &Local::default()).unwrap();
-        assert_eq!(bits(&outcome), bits(&expected));
-        assert!(outcome.statistics.peak_rank_bytes <= job.plan.rank_bytes);
-
-        let (_, shelf) = case.in_turns(&job, None);
-        let boundaries = shelf.complete();
-        let resumed = case.in_turns(&job, Some((&shelf, boundaries[boundaries.len() / 2]))).0;
-        assert_eq!(bits(&resumed), bits(&expected));
-    }
+    assert_like_plain_ranks_in_any_division(channel, [1e-12, 1e-10]);
 }

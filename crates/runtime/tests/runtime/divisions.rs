@@ -54,6 +54,33 @@ impl Case {
     }
 }
 
+/// The tolerances are for the misfit and the gradients. Blocks must have the interpreter's bits, also
+/// when they resume.
+pub fn assert_like_plain_ranks_in_any_division(on: impl Fn(usize) -> Case, tolerances: [f64; 2]) {
+    let (expected, mut plain) = (on(1).outcome().unwrap(), on(4));
+    assert!(matches!(std::mem::take(&mut plain.program.blocks), ebbtide_ir::Blocks::Whole(_)));
+    let plain = plain.outcome().unwrap();
+    assert_close(expected.misfit, plain.misfit, tolerances[0]);
+    for (name, gradient) in &plain.gradients {
+        let most = gradient.elements.iter().fold(0.0, |most, x| x.abs().max(most));
+        let mut each = gradient.elements.iter().zip(&expected.gradients[name].elements[..]);
+        assert!(most > 0.0 && each.all(|(a, b)| (a - b).abs() <= tolerances[1] * most), "{name}");
+    }
+    let case = on(6).compiled();
+    for speeds in [&[1.0][..], &[1.0, 2.0, 0.5]] {
+        let job = case.lean(&machines(speeds));
+        assert_eq!(job.pieces.len(), speeds.len());
+        let outcome = case.run(&job, &Local::default()).unwrap();
+        assert_eq!(bits(&outcome), bits(&expected));
+        assert!(outcome.statistics.peak_rank_bytes <= job.plan.rank_bytes);
+
+        let (_, shelf) = case.in_turns(&job, None);
+        let boundaries = shelf.complete();
+        let resumed = case.in_turns(&job, Some((&shelf, boundaries[boundaries.len() / 2]))).0;
+        assert_eq!(bits(&resumed), bits(&expected));
+    }
+}
+
 #[test]
 fn any_division_has_the_interpreters_bits_and_keeps_to_its_plan() {
     let (case, expected) = (block(20, 30), sea(1, 30, f64::MAX).outcome().unwrap());
