@@ -1,9 +1,12 @@
 //! What nodes ask of the leader.
 
 use super::beats::Beat;
-use super::ledger::{Applied, Boot, Command, Ledger, Moment, NodeId, Report, Setback, Stamp};
+use super::ledger::{
+    Applied, Boot, Cause, Command, Job, Ledger, Member, Moment, NodeId, Report, Setback, Stamp,
+};
 use super::raft::until_leading;
 use super::transcription::LONE_RECEIPT;
+use super::voters::GroupState;
 use super::{Controller, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
@@ -17,7 +20,7 @@ use ebbtide_protocol::{
 use ebbtide_store::{Blob, Group, Hash};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 

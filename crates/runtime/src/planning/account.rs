@@ -436,11 +436,20 @@ fn arriving(inst: &Inst, tables: &Tables, sizes: &Sizes) -> f64 {
 /// Sums over a block's instructions, on the worst branches and with loops at their bounds. If
 /// only what is there `at_once` counts, a loop that waits for all ranks in each turn has two.
 pub(super) fn worst(block: &Block, at_once: bool, of: &impl Fn(&Inst) -> f64) -> f64 {
+    worst_where(block, &|body| at_once && waits_for_all(body), of)
+}
+
+/// The same, where a loop has two turns if its body `waits`.
+pub(super) fn worst_where(
+    block: &Block,
+    waits: &impl Fn(&Block) -> bool,
+    of: &impl Fn(&Inst) -> f64,
+) -> f64 {
+    let inner = |block| worst_where(block, waits, of);
     let each = block.insts.iter().map(|inst| match &inst.op {
-        Op::When { then, otherwise } => worst(then, at_once, of).max(worst(otherwise, at_once, of)),
+        Op::When { then, otherwise } => inner(then).max(inner(otherwise)),
         Op::Repeat { most, body, .. } => {
-            let turns = if at_once && waits_for_all(body) { 2.min(*most) } else { *most };
-            turns as f64 * worst(body, at_once, of)
+            (if waits(body) { 2.min(*most) } else { *most }) as f64 * inner(body)
         }
         _ => of(inst),
     });

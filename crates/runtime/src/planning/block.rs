@@ -1,6 +1,6 @@
 //! The schedule that all of a job's blocks follow, and the memory that each takes for it.
 
-use super::account::{Account, worst};
+use super::account::{Account, worst_where};
 use super::division::{Divided, LONGEST_PERIOD};
 use super::{
     Load, Options, Piece, PlannedJob, Summary, Windows, cost, disk_limits, shelving_period,
@@ -8,7 +8,7 @@ use super::{
 use crate::Error;
 use crate::code::{FieldWork, Kind, Sizes, lower_on_fields};
 use ebbtide_blocks::{Area, Division, STEPS_AHEAD, STEPS_QUEUED, SWEEP_STEPS};
-use ebbtide_ir::{Array, Block, Inst, Phase, Rank, Sweeps, Value};
+use ebbtide_ir::{Array, Block, Inst, Op, Phase, Rank, Sweeps, Tables, Value};
 use ebbtide_schedule::{Behind, DiskLimits, Need, Schedule, peak_bytes, peaks};
 use serde::{Deserialize, Serialize};
 
@@ -151,7 +151,8 @@ impl Summary {
             let snapshot_bytes = needs.iter().map(|need| need.snapshot).collect();
             let dense = account(block == 0, 0, 0.0, thrift);
             let queues = if thrift == Thrift::None { period } else { 0 };
-            let parts = (share * self.accounts[0].handed_bytes(queues)) as u64;
+            // Samples and sums are among the dense needs already.
+            let parts = (own.handed_bytes(queues) - dense.handed_bytes(queues)) as u64;
             let moving_bytes = (share * moving_bytes) as u64;
             let field_rooms = rooms(
                 load.bytes.saturating_sub(parts + moving_bytes),
@@ -271,7 +272,8 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
                 _ => 0.0,
             };
             let at_once = steps.map_or(1, |steps| steps.min(STEPS_QUEUED as u64));
-            queued = queued.max(at_once as f64 * worst(block, false, &handed));
+            let each = worst_where(block, &|body| awaits_a_sum(body, tables), &handed);
+            queued = queued.max(at_once as f64 * each);
         };
         [first, lagging].into_iter().for_each(&mut note);
         inputs = inputs.max(stored(initial));
@@ -286,4 +288,19 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
         passing = saved.iter().filter(is_field).map(part).fold(passing, f64::max);
     }
     [passing, queued, inputs]
+}
+
+/// Whether a loop goes on by what its turn has summed of a field, as a solver does. All that earlier
+/// turns have queued has then ended.
+fn awaits_a_sum(body: &Block, tables: &Tables) -> bool {
+    let mut late = Vec::new();
+    for Inst { op, args, outs, .. } in &body.insts {
+        let is_late = match op {
+            Op::Total if tables[args[0]].is_field => true,
+            Op::When { .. } => late.contains(&args[0]),
+            _ => op.is_pure() && args.iter().any(|arg| late.contains(arg)),
+        };
+        late.extend(outs.iter().copied().filter(|_| is_late));
+    }
+    late.contains(&body.results[0])
 }
