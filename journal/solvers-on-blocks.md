@@ -52,3 +52,28 @@ Spinning for 500 µs between sweeps, and not 40, took 10.3 to 11.4 s where it ha
 - If the matrix has a derivative, each reversed step solves for noise to test it. That is nearly a third of the iterations, and could be done once for a matrix that does not change.
 
 On four cores of an otherwise quiet Zen 3, the example with 30 layers and 12 steps took 7.9, 8.0 and 8.4 s on a block, and 5.1, 3.8 and 5.8 s on plain ranks. So the rule that chooses blocks for it is wrong there.
+
+## A queue that was counted thousands of times
+
+A profile of the example on 128 x 256 x 20 cells had half of the block's samples in the system, on page faults. One gradient of six steps mapped and unmapped a flat field 9,565 times.
+
+The plan counts the dense arrays that wait in a block's queue. It took every loop at its bound, so the laps of 4,000 iterations counted for each solve: 3.65 GiB for this small job.
+The fields' room then had those arrays taken off twice, and was nothing. So the pool gave back every buffer as soon as it was free.
+
+A loop that goes on by a sum of a field now counts two turns, and the arrays are taken off once. The two changes were not timed apart. The plan is 750 MiB.
+The figures are seconds of both passes, with AVX-512 on a machine whose load was 60 to 135. Only the rows after the change ran at a high priority.
+
+| Cells, steps, threads | | A block | Plain ranks |
+|---|---|---|---|
+| 128 x 256 x 20, 6, 1 | Before | 7.6, 8.1 | 1.4, 1.2 |
+| | After | 2.1, 1.7, 1.6 | 1.7, 1.2, 1.3 |
+| 128 x 256 x 20, 12, 4 | After | 5.2, 3.7, 3.5 | 1.2, 2.2, 1.5 |
+| 128 x 256 x 60, 6, 4 | After | 2.5, 2.6, 5.3 | 3.0, 2.1, 6.4 |
+
+What is left is that four threads take as long for a step as one does. A sweep lasts about 0.3 ms, and a rank keeps its tile in its own cache while a block's tiles go to any thread.
+We guess that this and the waking of threads are the cause, but the machine was too busy to tell. Tying tiles to threads is the next thing to try.
+
+## The rule now
+
+The example has about 470 operations in each layer of a column, and blocks draw level at about 60 layers. So a model with a solver now needs 24,000 other operations for each of the solver's layers, and not 4,000.
+The example as it is written runs on plain ranks, and its tests give it 54 layers to keep it on blocks. A model whose solver takes only a few iterations may lose by this rule.

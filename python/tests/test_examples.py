@@ -84,9 +84,14 @@ def test_the_shelf_runs_on_blocks_with_one_checksum(gradient):
     assert len({gradient(example.shelf, inputs, fresh=True, **way).checksum for way in ways}) == 1
 
 
+JET_LAYERS = 54  # With fewer, its solver keeps it on plain ranks.
+
+
 def test_the_jet_runs_on_blocks_with_one_checksum_and_its_serial_gradient(gradient):
     example, serial = (importlib.import_module(module) for module in ("jet", "serial.jet"))
-    inputs = example.make_inputs(size=32, steps=6)
+    shallow = eb.trace(example.jet, example.make_inputs(size=32, steps=6), ranks=2)
+    assert "plain ranks are quicker at a solver" in shallow.blocks
+    inputs = example.make_inputs(size=32, layers=JET_LAYERS, steps=6)
     assert eb.trace(example.jet, inputs, ranks=7).blocks == "yes"
     ways = [{"ranks": 1, "interpret": True}, {"ranks": 6, "ranks_per_process": 3}]
     result, other = (gradient(example.jet, inputs, fresh=True, **way) for way in ways)
@@ -99,10 +104,11 @@ def test_the_jet_runs_on_blocks_with_one_checksum_and_its_serial_gradient(gradie
 
 def test_the_jet_has_the_same_products_on_blocks_as_on_plain_ranks(cluster):
     example, rng = importlib.import_module("jet"), np.random.default_rng(0)
-    inputs, found = example.make_inputs(size=32, steps=6), []
+    inputs, found = example.make_inputs(size=32, layers=JET_LAYERS, steps=6), []
     v = {key: rng.normal(size=inputs[key].shape) for key in ("heat", "ridge")}
     for plain_ranks in (False, True):
         model = eb.trace(example.jet, inputs, ranks=1, plain_ranks=plain_ranks)
+        assert plain_ranks or model.blocks == "yes"
         lin = eb.linearize(
             model, inputs, wrt=list(v), cluster=cluster, progress=False, interpret=True
         )

@@ -19,8 +19,11 @@ const LEAST_PADDING_BYTES: usize = 256 << 10;
 const LEAST_OPERATIONS: f64 = 300.0;
 /// And those that pay for each layer that one thread copies out of the fields, while the rest wait.
 const OPERATIONS_A_COPY: f64 = 500.0;
-/// And those that pay for copying laps in each step, or for each layer of a solver's slower iterations.
+/// And those that pay for copying laps in each step.
 const HEAVY_OPERATIONS: f64 = 4000.0;
+/// And those that pay for each layer of a solver, if it takes some hundred iterations. Its sweeps are
+/// too short to share well among threads: see `journal/solvers-on-blocks.md`.
+const SOLVER_OPERATIONS: f64 = 24_000.0;
 /// With fewer exchanges of layered fields, plain ranks already fuse nearly all of a periodic step.
 const LEAST_EXCHANGES: usize = 4;
 
@@ -81,7 +84,7 @@ fn too_small(whole @ WholeGrid { frame, program, laps }: &WholeGrid) -> Option<S
     let work = work.sum::<f64>() / frame.cells() as f64;
     if let Some((layers, line)) = solver {
         let line = &tables.sites[line as usize];
-        return (work < HEAVY_OPERATIONS * layers as f64 || grid_cells(frame) < LEAST_CELLS).then(
+        return (work < SOLVER_OPERATIONS * layers as f64 || grid_cells(frame) < LEAST_CELLS).then(
             || {
                 format!(
                     "{line}: plain ranks are quicker at a solver, with so little work beside it"
