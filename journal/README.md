@@ -99,6 +99,7 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 - [One block on one machine](blocks.md)
 - [Whole-grid programs](whole-grid-programs.md)
 - [Blocks as the default](blocks-by-default.md)
+- [What blocks have replaced, and what they have not](what-blocks-replaced.md)
 - [How a block knows its fields](fields-in-types.md)
 - [A block's padding and the budget](padding.md)
 - [A test of an extreme on blocks](extremes-on-blocks.md)

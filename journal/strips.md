@@ -1,5 +1,7 @@
 # Kernels of four steps, in strips
 
+Strips have since been [deleted](what-blocks-replaced.md#strips-are-gone).
+
 ## The problem
 
 A cluster wants few exchanges, and one machine wants little traffic to memory. Both call for groups of

@@ -1,6 +1,5 @@
 //! Builds a [`Source`] with `rustc`, through a cache named by content.
 
-use crate::emit::strips::MOST_ARGUMENTS;
 use crate::rows::Lanes;
 use crate::source::{Exports, Source};
 use crate::{Compiler, Error};
@@ -113,15 +112,11 @@ impl Source {
 fn crate_text(jobs: &[&Source], isa: Isa) -> String {
     let (common, math) = (include_str!("target/common.rs"), ebbtide_ir::MATH_SOURCE);
     let (verdict, vectors) = (include_str!("verdict.rs"), isa.prelude());
-    // `rustc` would check it though nothing used it.
-    let has_strips = jobs.iter().any(|source| source.text.contains("strips::"));
-    let strips = if has_strips { include_str!("target/strips.rs") } else { "" };
     let rows = concat!(include_str!("target/rows.rs"), include_str!("rows/backlog.rs"));
     let mut text = format!(
         "#![no_std]\n#![allow(warnings)]\nuse prelude::*;\n\
-         const MOST_ARGUMENTS: usize = {MOST_ARGUMENTS};\n\
          mod prelude {{\n{common}\n{verdict}\n{vectors}\npub mod math {{\n{math}}}\n}}\n\
-         mod strips {{\n{strips}}}\nmod rows {{\n{rows}}}\n"
+         mod rows {{\n{rows}}}\n"
     );
     for (job, source) in jobs.iter().enumerate() {
         text += &format!("mod job{job} {{\n{}}}\n", source.text);

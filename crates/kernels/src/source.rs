@@ -1,6 +1,6 @@
 //! Gathers the kernels of all ranks into one library's source.
 
-use crate::emit::{Code, PARAMETERS, SHARE, direct, rows, strips};
+use crate::emit::{Code, PARAMETERS, SHARE, direct, rows};
 use crate::graph::{Graph, Kind};
 use crate::product::UNPLACED;
 use crate::quick::quick_form;
@@ -53,14 +53,6 @@ pub(crate) struct Variants {
     pub guarded: bool,
 }
 
-impl Variants {
-    /// The forms of a stage that serve the quick kernel and the guarded one.
-    pub fn names(self, is_guarded: bool) -> [&'static str; 2] {
-        let serves = [!self.quick, self.guarded];
-        serves.map(|guarded| if guarded && is_guarded { "guarded" } else { "quick" })
-    }
-}
-
 /// What is known of all the calls of one kernel.
 pub(crate) struct Calls {
     /// For each of its numbers, the value that they share, if they do.
@@ -80,22 +72,16 @@ impl Calls {
     }
 }
 
-/// The thresholds that choose a kernel's shape. None changes a bit of a result.
+/// What chooses a kernel's shape. It changes no bit of a result.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// With this many operations for each element that it copies, a stencil works in strips.
-    pub least_work: usize,
-    /// What its rings should take.
-    pub ring_bytes: usize,
-    /// The most columns that it walks down together.
-    pub widest_block: usize,
     /// With this many columns in its frame, it is written so that threads can share it.
     pub least_shared: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { least_work: 48, ring_bytes: 2 << 20, widest_block: 512, least_shared: 8 << 10 }
+        Self { least_shared: 8 << 10 }
     }
 }
 
@@ -113,7 +99,7 @@ pub fn outline(ranks: &mut [Sweeps]) {
 /// A graph, and whether it is on a block's fields.
 type Kernel = (Graph, bool);
 
-/// [`fuse`] with other thresholds, so that tests can give small kernels every shape.
+/// [`fuse`] with another threshold, so that tests can give small kernels every shape.
 pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
     let calls: Vec<Vec<(Kernel, Vec<f64>)>> = ranks
         .par_iter_mut()
@@ -166,10 +152,7 @@ pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
     let (mut source, mut shared) = (Source::default(), BTreeMap::new());
     for (index, written) in written.into_iter().enumerate() {
         match written {
-            Written::Whole(mut codes) => {
-                codes.iter_mut().for_each(|(_, code)| shared.append(&mut code.shared));
-                source.add_whole(&kernels[index].0.0, &codes);
-            }
+            Written::Whole(codes) => source.add_whole(&kernels[index].0.0, &codes),
             Written::Rows(code) => {
                 shared.extend(code.shared);
                 source.text += &format!("mod kernel{index} {{\n{}}}\n", code.text);
@@ -237,24 +220,13 @@ fn codes(graph: &Graph, calls: &Calls, tuning: &Tuning) -> Vec<(Variants, Code)>
         ],
         _ => vec![(graph, Variants { quick: quick.is_some(), guarded })],
     };
-    let written = |(graph, variants)| (variants, code(graph, calls, variants, tuning));
+    let written = |(graph, variants)| (variants, code(graph, calls, tuning));
     forms.into_par_iter().map(written).collect()
 }
 
-fn code(graph: &Graph, calls: &Calls, variants: Variants, tuning: &Tuning) -> Code {
+fn code(graph: &Graph, calls: &Calls, tuning: &Tuning) -> Code {
     let regions = Regions::of(graph);
-    let layout = |storage| schedule(graph, &regions, storage);
-    let in_strips = suits_strips(graph, tuning)
-        .then(|| strips::emit(graph, &regions, &layout(Storage::Strips), calls, variants, tuning));
-    let direct = || direct::emit(graph, &regions, &layout(Storage::Direct), calls, tuning);
-    in_strips.flatten().unwrap_or_else(direct)
-}
-
-/// Strips pay where there is much work for the copying. They have no place for a check.
-fn suits_strips(graph: &Graph, tuning: &Tuning) -> bool {
-    let [copied, work] = copied_and_work(graph);
-    let is_stencil = graph.nodes.iter().any(|node| node.offset() != [0, 0]);
-    work >= tuning.least_work * copied && is_stencil && graph.checks.is_empty()
+    direct::emit(graph, &regions, &schedule(graph, &regions, Storage::Direct), calls, tuning)
 }
 
 /// For each column, the elements of its arrays and the operations on them.

@@ -1,8 +1,7 @@
 //! Writes a scheduled kernel as Rust. Only numbers and our own names reach the text.
 //!
-//! A light kernel works on its arrays where they lie (`direct`). A heavy one copies their rows
-//! into a layout of its own (`strips`). One on a block's fields is only its stages (`rows`). All take
-//! a vector's statements from `body`.
+//! A rank's kernel works on its arrays where they lie (`direct`). One on a block's fields is only its
+//! stages (`rows`). Both take a vector's statements from `body`.
 
 /// Appends a formatted line.
 macro_rules! line {
@@ -16,9 +15,6 @@ macro_rules! line {
 mod body;
 pub mod direct;
 pub mod rows;
-pub mod strips;
-
-use std::collections::BTreeMap;
 
 /// The lanes of the widest vector, which scratch memory is sized and aligned for.
 pub const WIDEST: usize = 8;
@@ -36,8 +32,6 @@ fn warm_up(graph: &crate::graph::Graph, leads: impl Iterator<Item = i32> + Clone
 /// A kernel's items, and the scratch memory that they use. `walk` performs it.
 pub struct Code {
     pub text: String,
-    /// Modules that it shares with any kernel that has the same, by name.
-    pub shared: BTreeMap<String, String>,
     /// The scratch memory is so many elements, and so many lines that are each a pitch long.
     elements: usize,
     lines: usize,

@@ -70,6 +70,6 @@ fn area(cells: &Bounds, storage: Storage) -> usize {
     let margins = |axis: usize| (cells.low[axis] + cells.high[axis]) as usize;
     match storage {
         Storage::Direct => (34 - margins(0).min(8)) * (36 - 2 * margins(1).min(8)),
-        Storage::Strips | Storage::Rows => (40 - margins(0).min(16)) * 32,
+        Storage::Rows => (40 - margins(0).min(16)) * 32,
     }
 }

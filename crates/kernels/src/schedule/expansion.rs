@@ -48,10 +48,7 @@ impl Expansion<'_> {
         let (step, is_clean) = match self.regions.computed[id] {
             None => (self.column.zero(), true),
             Some(_) if node.kind == Kind::Input => {
-                let is_plane = !node.bounds.is_broadcast(0) && !node.bounds.is_broadcast(1);
-                let is_copied = self.storage == Storage::Strips && is_plane;
-                let is_clean = is_copied && self.stays_in_margins(node.bounds, offset);
-                (self.load(Buffer::Input(id), id, offset), is_clean)
+                (self.load(Buffer::Input(id), id, offset), false)
             }
             Some(cells) if (self.is_loaded)(id, offset) => {
                 let is_clean = self.regions.signless[id] && self.stays_in_margins(cells, offset);
@@ -90,8 +87,6 @@ impl Expansion<'_> {
                 let overhang = (cells.low[1] - reach.low[1]).max(cells.high[1] - reach.high[1]);
                 overhang <= RING_MARGIN.min(cells.low[1] + cells.high[1])
             }
-            // Rows are as wide as the frame.
-            Storage::Strips => reach.low[1] >= 0 && reach.high[1] >= 0,
             Storage::Rows => true,
         }
     }

@@ -23,8 +23,6 @@ pub use search::schedule;
 pub enum Storage {
     /// Where they lie.
     Direct,
-    /// In rings, to and from which their rows are copied.
-    Strips,
     /// In rows that the caller provides. They have no ends, and outputs can be read again.
     Rows,
 }

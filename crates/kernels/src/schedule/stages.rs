@@ -27,20 +27,6 @@ pub struct Stage {
     pub passes: Passes,
 }
 
-/// A pass with more steps than this keeps the processor busy with one vector.
-const BUSY_PASS: usize = 60;
-
-impl Stage {
-    /// Whether its time would go in a solve's chain of divisions.
-    pub fn waits_for_itself(&self) -> bool {
-        let Self { column, passes, .. } = self;
-        let layered = || column.steps.iter().zip(&passes.place).filter(|(step, _)| step.layers > 1);
-        let steps_in = |pass: &Option<usize>| layered().filter(|(_, place)| *place == pass).count();
-        let mut pivots = layered().filter(|(step, _)| step.action == Action::Pivot);
-        pivots.any(|(_, place)| place.is_some() && steps_in(place) <= BUSY_PASS)
-    }
-}
-
 #[derive(Clone, Copy)]
 pub struct Ring {
     pub stage: usize,

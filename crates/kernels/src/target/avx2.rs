@@ -40,15 +40,6 @@ functions! {
         _mm256_i64gather_pd::<8>(table, _mm256_castpd_si256(positions))
     };
     add_zero_times(sum: V, m: M, x: V) -> V = _mm256_fmadd_pd(keep(m, x), splat(0.0), sum);
-    transpose(rows: [V; 4]) -> [V; 4] = {
-        let pairs = |n: usize| [_mm256_unpacklo_pd(rows[n], rows[n + 1]), _mm256_unpackhi_pd(rows[n], rows[n + 1])];
-        let mix = |a: V, b: V| [_mm256_permute2f128_pd::<0x20>(a, b), _mm256_permute2f128_pd::<0x31>(a, b)];
-        let (a, b) = (pairs(0), pairs(2));
-        let ([c0, c2], [c1, c3]) = (mix(a[0], b[0]), mix(a[1], b[1]));
-        [c0, c1, c2, c3]
-    };
-    addresses(first: *mut f64) -> V =
-        _mm256_castsi256_pd(_mm256_add_epi64(_mm256_set1_epi64x(first as i64), _mm256_setr_epi64x(0, 64, 128, 192)));
     lanes_below(end: isize) -> M = op_less(_mm256_setr_pd(0.0, 1.0, 2.0, 3.0), splat(end as f64));
     lanes_within(row: bool, from: isize, to: isize) -> M =
         _mm256_andnot_pd(lanes_below(from), lanes_below(if row { to } else { 0 }));

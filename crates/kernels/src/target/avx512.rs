@@ -34,19 +34,6 @@ functions! {
     gather(table: *mut f64, indices: V) -> V = _mm512_mask_i64gather_pd::<8>(
         splat(0.0), op_lessequal(splat(0.0), indices), _mm512_cvttpd_epi64(indices), table);
     add_zero_times(sum: V, m: M, x: V) -> V = _mm512_mask3_fmadd_pd(x, splat(0.0), sum, m);
-    transpose(rows: [V; 8]) -> [V; 8] = {
-        let pairs = |n: usize| [_mm512_unpacklo_pd(rows[n], rows[n + 1]), _mm512_unpackhi_pd(rows[n], rows[n + 1])];
-        let mix = |a: V, b: V| [_mm512_shuffle_f64x2::<0x88>(a, b), _mm512_shuffle_f64x2::<0xdd>(a, b)];
-        let (a, b, c, d) = (pairs(0), pairs(2), pairs(4), pairs(6));
-        let quarters = |odd: usize| {
-            let (upper, lower) = (mix(a[odd], b[odd]), mix(c[odd], d[odd]));
-            (mix(upper[0], lower[0]), mix(upper[1], lower[1]))
-        };
-        let (([c0, c4], [c2, c6]), ([c1, c5], [c3, c7])) = (quarters(0), quarters(1));
-        [c0, c1, c2, c3, c4, c5, c6, c7]
-    };
-    addresses(first: *mut f64) -> V = _mm512_castsi512_pd(_mm512_add_epi64(
-        _mm512_set1_epi64(first as i64), _mm512_setr_epi64(0, 64, 128, 192, 256, 320, 384, 448)));
     lanes_below(end: isize) -> M = ((1u32 << end.max(0).min(LANES)) - 1) as M;
     lanes_within(row: bool, from: isize, to: isize) -> M =
         lanes_below(if row { to } else { 0 }) & !lanes_below(from);

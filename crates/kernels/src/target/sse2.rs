@@ -33,8 +33,6 @@ functions! {
     gather(table: *mut f64, indices: V) -> V =
         core::mem::transmute(lanes(indices).map(|index| *at(table, index.to_int_unchecked())));
     add_zero_times(sum: V, m: M, x: V) -> V = op_add(sum, op_mul(keep(m, x), splat(0.0)));
-    transpose(rows: [V; 2]) -> [V; 2] = [_mm_unpacklo_pd(rows[0], rows[1]), _mm_unpackhi_pd(rows[0], rows[1])];
-    addresses(first: *mut f64) -> V = _mm_castsi128_pd(_mm_set_epi64x(first as i64 + 64, first as i64));
     lanes_below(end: isize) -> M = op_less(_mm_setr_pd(0.0, 1.0), splat(end as f64));
     lanes_within(row: bool, from: isize, to: isize) -> M =
         _mm_andnot_pd(lanes_below(from), lanes_below(if row { to } else { 0 }));

@@ -128,13 +128,9 @@ fn seeds() -> Vec<u64> {
 
 fn compare(generate: Generator, sizes: Sizes, scaled: bool) {
     for seeds in seeds().chunks(BATCH) {
-        let direct = Tuning { least_work: 1 << 20, ..Tuning::default() };
-        let strips = Tuning { least_work: 0, ..Tuning::default() };
-        let (whole, in_blocks) = seeds.split_at(seeds.len() / 2);
-        compare_batch(generate, whole, sizes, scaled, &direct);
-        compare_batch(generate, in_blocks, sizes, scaled, &Tuning { least_shared: 0, ..direct });
-        compare_batch(generate, whole, sizes, scaled, &strips);
-        compare_batch(generate, in_blocks, sizes, scaled, &Tuning { widest_block: 24, ..strips });
+        let (whole, shared) = seeds.split_at(seeds.len() / 2);
+        compare_batch(generate, whole, sizes, scaled, &Tuning::default());
+        compare_batch(generate, shared, sizes, scaled, &Tuning { least_shared: 0 });
     }
 }
 

@@ -90,7 +90,7 @@ pub fn emit(
     line!(text, "found.verdict()\n}}");
     let [gaps, lines] = rings::before(layout, None);
     let most_shares = if divides_rows { all.frame[1] } else { most_bands };
-    Code { text, shared: Default::default(), elements: column_elements + gaps, lines, most_shares }
+    Code { text, elements: column_elements + gaps, lines, most_shares }
 }
 
 fn used_numbers(graph: &Graph, stage: &Stage) -> BTreeSet<usize> {
