@@ -89,7 +89,7 @@ JET_LAYERS = 54  # With fewer, its solver keeps it on plain ranks.
 
 def test_the_jet_runs_on_blocks_with_one_checksum_and_its_serial_gradient(gradient):
     example, serial = (importlib.import_module(module) for module in ("jet", "serial.jet"))
-    shallow = eb.trace(example.jet, example.make_inputs(size=32, steps=6), ranks=2)
+    shallow = eb.trace(example.jet, example.make_inputs(size=32, steps=6), ranks=7)
     assert "plain ranks are quicker at a solver" in shallow.blocks
     inputs = example.make_inputs(size=32, layers=JET_LAYERS, steps=6)
     assert eb.trace(example.jet, inputs, ranks=7).blocks == "yes"
