@@ -142,6 +142,7 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 - [Sliding cuts](sliding-cuts.md)
 - [Speeds that change](changing-speeds.md)
 - [Robbed machines](robbed-machines.md)
+- [Tuning between machines](tuning-between-machines.md)
 - [How many machines](how-many-machines.md)
 - [Fresh pages](fresh-pages.md)
 - [Slow links](slow-links.md)

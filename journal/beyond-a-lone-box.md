@@ -88,5 +88,5 @@ None was built. Borders, the log and snapshots took 28% of the first pass's proc
 ## What is next
 
 1. Give the first pass batches of 24 steps, and let its repeats read narrower rings. Neither pays by itself. A plain forward run could have them now, since it leaves 8 cells of its halo unused.
-2. Compare the small grain on real machines, by changing it every second within one job.
+2. The small grain was since [compared on real machines](tuning-between-machines.md#on-real-machines), and gains nothing.
 3. Copies of snapshots are about two fifths of the first pass's traffic.

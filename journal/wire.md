@@ -131,7 +131,7 @@ caller 0.25 s, or 0.6 s for each GB.
 ## The replay
 
 `python -m bench.machines.replay` imitates 32 recorded machines on one. Before lanes, with 16 machines of two cores and 1,200 steps, blocks took 78 s, or 5.4 floors. The prototype took 37 and 49 s.
-Those figures are from the script that this one was adapted from. This one has run only once, with two machines and 40 steps, to show that it works.
+Those figures are from the script that this one was adapted from. This one has run only with two or three machines, to show that it works.
 
 ## What is next
 
