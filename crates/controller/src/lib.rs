@@ -369,16 +369,16 @@ impl Controller {
 
     async fn propose(&self, stamp: Stamp, command: Command, by: Option<Bearer>) -> Result<Applied> {
         let _timer = METRICS.committing.with_label_values(&[<&str>::from(&command)]).start_timer();
-        let news = telemetry::is_news(&command, &self.ledger.borrow()).then(|| command.clone());
+        let news = telemetry::News::of(&command, &self.ledger);
         let era = Some(self.transcription.borrow().era).filter(|&era| era > 0);
         let era = Some(era.ok_or_else(Error::no_leader)?);
         let proposal = Proposal { stamp, command, by, era, edition: Some(Default::default()) };
         // Or controllers of the last release would apply another command than this one does.
         let proposal = stored::as_all_know_it(proposal)?;
         let written = with_quorum(self.raft()?.client_write(proposal));
-        let applied = written.await?.data?;
-        news.inspect(|command| telemetry::note(command, &applied, &self.ledger.borrow()));
-        Ok(applied)
+        let applied = written.await?.data;
+        news.answered(applied.as_ref().ok());
+        applied
     }
 }
 

@@ -7,10 +7,61 @@ use ebbtide_protocol::timeouts::TICK;
 use ebbtide_protocol::{Capacity, Error, JobId};
 use openraft::async_runtime::WatchReceiver;
 use std::time::Duration;
+use tokio::sync::watch;
 use tracing::{info, warn};
 
+/// A command on its way into the ledger. A lead is ended as soon as its last report is applied, and
+/// may not stay for the answer, so such a report is also told when this is dropped.
+pub struct News<'a> {
+    command: Option<Command>,
+    had_ended: bool,
+    ledger: &'a watch::Sender<Ledger>,
+}
+
+impl<'a> News<'a> {
+    pub fn of(command: &Command, ledger: &'a watch::Sender<Ledger>) -> Self {
+        let now = ledger.borrow();
+        let had_ended = has_ended_its_epoch(command, &now);
+        Self { command: is_news(command, &now).then(|| command.clone()), had_ended, ledger }
+    }
+
+    pub fn answered(mut self, applied: Option<&Applied>) {
+        if let Some((command, applied)) = self.command.take().zip(applied) {
+            note(&command, applied, &self.ledger.borrow());
+        }
+    }
+}
+
+impl Drop for News<'_> {
+    fn drop(&mut self) {
+        if let Some(command) = self.command.as_ref().filter(|_| !self.had_ended) {
+            let ledger = self.ledger.borrow();
+            if has_ended_its_epoch(command, &ledger) {
+                note(command, &Applied::Done, &ledger);
+            }
+        }
+    }
+}
+
+fn has_ended_its_epoch(command: &Command, ledger: &Ledger) -> bool {
+    let &Command::Report(id, epoch, ref report) = command else { return false };
+    let job = ledger.jobs.get(&id).filter(|job| job.epoch().is_none_or(|it| it.id != epoch));
+    match report {
+        Report::Saved { result, .. } => {
+            ledger.saved.get(&id).is_some_and(|it| it.result == *result)
+        }
+        Report::Failed(error) => {
+            job.is_some_and(|job| matches!(&job.state, State::Failed(it) if it == error))
+        }
+        Report::Interrupted(setback) => {
+            job.and_then(|job| job.setbacks.last()).is_some_and(|it| it.reason == setback.reason)
+        }
+        _ => false,
+    }
+}
+
 /// Whether a command is news, judged before it is applied. Some may come twice.
-pub fn is_news(command: &Command, ledger: &Ledger) -> bool {
+fn is_news(command: &Command, ledger: &Ledger) -> bool {
     match command {
         Command::Stop(id, _) | Command::Cancel(_, id, _) => {
             ledger.jobs.get(id).is_some_and(Job::is_live)
@@ -20,7 +71,7 @@ pub fn is_news(command: &Command, ledger: &Ledger) -> bool {
 }
 
 /// Tells of a command that `ledger` has just accepted.
-pub fn note(command: &Command, applied: &Applied, ledger: &Ledger) {
+fn note(command: &Command, applied: &Applied, ledger: &Ledger) {
     match (command, applied) {
         (Command::Submit { user, spec, .. }, Applied::Submitted(job)) => {
             METRICS.submissions.inc();

@@ -254,3 +254,23 @@ fn a_repeat_joins_its_own_users_twin() {
     }
     assert_eq!(offer(&mut lab), ids);
 }
+
+#[test]
+fn a_save_is_counted_though_its_lead_has_not_stayed_for_the_answer() {
+    let mut lab = Lab::new(1, 8);
+    let id = lab.submit("ada", job(1, 1), 1000.0);
+    lab.pass(5);
+    let epoch = lab.ledger.jobs[&id].epoch().unwrap().id;
+    let ledger = tokio::sync::watch::Sender::new(lab.ledger.clone());
+    let result = lab.save(id, epoch, 8);
+    let saved = Report::Saved { result, steps: 1, misfit: 0.0, spent: Default::default() };
+    let news = || crate::telemetry::News::of(&Command::Report(id, epoch, saved.clone()), &ledger);
+    let count = crate::metrics::METRICS.endings.with_label_values(&["saved"]);
+    let before = count.get();
+    drop(news());
+    assert_eq!(count.get(), before);
+    let waiting = news();
+    ledger.send_replace(lab.ledger.clone());
+    drop((waiting, news()));
+    assert_eq!(count.get(), before + 1);
+}
