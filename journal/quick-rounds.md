@@ -47,6 +47,39 @@ step anyway. This is one field of 870,000 values after 30 iterations, on two cor
 The costs are alike, so a field of over 840,000 values now gets ten. Up to 140,000 nothing has changed.
 That is one problem, and I did not follow any of the three to convergence.
 
+## Ten turns cost gradients
+
+That one problem misled. Where wide areas lie on their bounds, the search advances by its turns and not
+by its iterations: a fit took about 270 iterations of 10 turns to get where 50 of 60 had. Each
+iteration is a gradient, which costs far more than any turns.
+
+These costs are from small copies of two fits, with 35,000 values and lengths scaled to match. The
+first has wide plateaus, and the second the benchmark's scattered gauges.
+
+| Turns | Plateaus, after 20 | After 50 | Turns in all | Scattered, after 20 | After 50 | Turns in all |
+|---|---|---|---|---|---|---|
+| 10 | 364.65 | 364.02 | 500 | 2875.28 | 2867.29 | 491 |
+| 10, with a rate for each cell by how crowded its forces are | 364.89 | 364.00 | 500 | | | |
+| 10, keeping FISTA's momentum from step to step | 364.67 | 363.95 | 500 | 2876.33 | 2867.53 | 491 |
+| 60, as in 0.4.0 | 363.88 | 363.86 | 2,970 | 2873.92 | 2867.16 | 1,972 |
+| Up to 60, while ten gain 0.3 of what the step promises | 363.95 | 363.87 | 1,566 | 2874.30 | 2867.17 | 870 |
+| The same, with the momentum | 364.03 | 363.87 | 1,319 | 2874.67 | 2867.17 | 880 |
+| **Up to 60, while ten gain 0.1** | 363.88 | 363.86 | 2,632 | 2873.89 | 2867.16 | 1,130 |
+
+The last is the only one that keeps up with 0.4.0, so it was chosen. The gain is that of the dual
+function, and the promise is the fall of the quadratic model with the old forces.
+
+The fit with plateaus at its full size of 870,000 values, run once each on two threads of a crowded machine:
+
+| | Cost after 10 iterations | After 20 | Time |
+|---|---|---|---|
+| 0.4.0 | 570.098 | 569.499 | 699 s |
+| Ten turns | 571.255 | 570.524 | 292 s |
+| Now | 570.093 | 569.496 | 450 s |
+
+The price is the aim of 2 s between gradients. The benchmark did not end 30 iterations within 150 s on
+eight cores, at a load of 112 that also doubled its set-up. No quiet machine has timed it.
+
 ## Not built
 
 - **A working set of the cells near their bounds.** It would leave only the smoothings in a turn, but the

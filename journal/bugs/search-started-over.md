@@ -22,6 +22,11 @@ would cost the main job 0.7 GB every time.
 **Cost.** Each turn writes the state twice, outside the quota. A search that comes to no gradient holds a
 drain up for 20 s.
 
+**A race that remained.** A search that resumed asked again for the gradient that it had been waiting for. If that job
+ended between the question whether it was saved and the reservation of its inputs, the reservation took it for one that
+had been read, and gave it up to the quota. A pause of 1.5 s at that point showed it at once. Such a search now joins
+the job with the inputs that it holds already. No test can put that pause there.
+
 ## What is left
 
 After a crash it still retraces from its last state, and after a cancellation from the start, and computes what
