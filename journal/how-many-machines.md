@@ -44,6 +44,20 @@ falls only as the count to the power of 0.7. It changed the choice by a few mach
 Slow machines were already taken last. They are now ordered among themselves too, so that the worst are those that stay out. **A job that resumes takes as many machines as it had,** if there are so many. A slow spare would otherwise
 make it prefer one fewer, and so lose all its snapshots.
 
+## On real machines
+
+Another set ran the same job with this rule. Half of its 64 machines had no ratings at first.
+
+| In order | Machines | Wait, s |
+|---|---|---|
+| Its own choice | 40 | 55.2 |
+| Its own choice | 49 | 52.2 |
+| `--machines 31` | 31 | 53.0 |
+| Its own choice | 39 | 54.2 |
+
+Just before, with only 32 up, it had mostly chosen 31, and taken 49 to 52 s unless a machine was robbed. **So its choice was within 6% of the best of those four, but 64 machines gain nothing over 32.** The old rule did not run on
+this set, and the 41 s of the best 31 did not come again. So this shows that fewer machines lose nothing, and not that the rule is quicker.
+
 ## What is not known
 
 - Nothing was measured beyond 63 machines. Stalls must overlap in the end, so a sum that grows without limit may give a very large job too few. A program's earlier jobs correct that, and `--machines` overrides it.

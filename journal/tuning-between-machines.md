@@ -83,7 +83,7 @@ With no robbery, the busiest machine works 1.35 to 1.4 times as long as the mean
 | The log may be left | 5.2 ms a step against 7.3, while one machine is robbed. |
 | A stall counts for 0.2 in reverse, such a move must promise 0.5 s, and a spared machine keeps its pace | **None.** The table above suggests that 0.2 is too little. |
 
-No rule was shown to gain nothing, so none was deleted. Longer windows, more lanes and narrower margins were not tried again. Repeats are 0.99 a step, and cannot be fewer.
+[The replay of recorded machines](wire.md#the-replay) reports no stolen time, so it cannot time the last four rows. No rule was shown to gain nothing, so none was deleted. Longer windows, more lanes and narrower margins were not tried again. Repeats are 0.99 a step, and cannot be fewer.
 
 ## The leads of the design
 
