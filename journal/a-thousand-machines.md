@@ -101,3 +101,8 @@ Cutting out columns too would save more bytes, but needs a range for each row, a
 
 **No leader or zone was lost in this run**, and no job was timed with its program already compiled. The cluster cost 170 core-hours, of which the two runs took 18. About 10 went on
 commands that failed because the build had not been copied, and 123 on half an hour in which the cluster was left idle.
+
+## The third question
+
+Blocks now gain from real machines up to about 32, where they once lost. Does a job of 4,096 ranks on 2048 x 2048 x 16 cells start, outlive the loss of a tenth of its machines, and save, on 1,000 machines of one core?
+It is a question of robustness, and not of speed. Nodes as processes cannot answer it: 300 of them saved 64 steps of that job, but so starved each other that three links were given up. The job has 1,000 steps, and runs once.
