@@ -63,6 +63,14 @@ Twelve nodes and a spare shared eight cores, with 288 x 192 x 7 cells and 2,400 
 The first kept 0.79 of its pace, or 0.72 if each 8 s loses the median. Its stalls are up to 0.6 s too short, since the script then let a lagging report pass for redone steps. The second's worst stall
 spans several losses. **A notice misses its aim:** it stalls a job for under 1 s, but more is lost afterwards, most of all in the first pass. I did not find how much of that is the hand-over, on cores that all nodes share.
 
+Later runs of that job, with 24 MiB a rank and a host's load of 55 to 110, had more losses and a lower pace. **A loss every 8 s left 0.65 and 0.64 of the pace, so that aim of 0.7 is missed.**
+
+| | Unbroken, s | With the faults, s | Faults | Stalled: median, worst | Added: median, worst |
+|---|---|---|---|---|---|
+| Every 8 s | 26.0 | 40.3 | 4 | 2.2, 2.9 | 3.4, 5.1 |
+| Every 8 s | 23.4 | 36.6 | 4 | 2.4, 3.0 | 3.4, 4.0 |
+| Every 4 s | 24.5 | 68.1 | 16 | 2.2, 4.0 | 2.6, 4.5 |
+
 ## On 32 real machines
 
 The main job ran on 31, with a spare, on slow hosts. One was cut off in the first pass, two in reverse, and one got SIGTERM. Each came back 15 s later, and became the spare. The checksum held.
@@ -82,7 +90,8 @@ What is left, in order:
 
 1. **A block resumes in its planned division,** though the checkpoint lies where the cuts had slid to. So each reads its neighbours' shards over the network, and then moves again. Its own shard is on its own disk.
 2. **Each restored field is a batch.** After eight of them a block waits for a round, and so for the slowest reader and for the tree's connections, before it asks for the moving part. With the first, that
-   took 0.5 to 1.2 s. `make_here` restores a field with no batch, but has only been used for states.
+   took 0.5 to 1.2 s. `make_here` restores a field with no batch, but has only been used for states. In [a trial](snapshots-with-a-partner.md#tuning-the-copies) on local nodes, the checkpoint was then read
+   after 0.07 s in place of 0.09, and the first step came no sooner. It was not tried on real machines, and was removed.
 3. **The newcomer's inputs** hold everyone for 0.2 to 0.6 s. The spare could fetch those, and its part of the checkpoint, at a notice or while the leader waits for the silent machine.
 4. **The queue** sets the steps that are redone.
 
@@ -104,3 +113,9 @@ Closer checkpoints made three seeds of the simulation fail, and each showed an o
 - A job that had found a slow link waited 18 s for a checkpoint of four slow steps. It now leaves at once if its last is under 10 s old.
 - Where steps took seconds, a window could hold two of a straggler's steps and four of the others'. It then seemed only 2.5 times as slow, and the count of its 10 s began again.
 - A simulated worker that was fetching its checkpoint never said how far it had come, so the job's end waited for ever. A real one answers.
+
+Two faults came to light later.
+
+- **A node that started again found its port in use.** A worker that its killed predecessor was starting has copies of all its descriptors, until it runs its own program. With that moment stretched by `strace`, the port
+  outlasted the reaped node in three trials of three, and without it in none of three. Linux cannot keep a descriptor from a child for that time, so a node waits up to 10 s for its port.
+- **An epoch could begin from an older start though a later checkpoint's holders were back,** since it looked for them only beside its start. It now looks once more before its workers run.

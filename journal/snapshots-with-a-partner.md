@@ -70,6 +70,25 @@ then too narrow, as told below, so only a part of the bytes was sent.
 | 1,800 steps of the first pass, in two jobs of each turn | 6.70, 7.27; 6.73, 6.43; 6.43, 6.51 | 6.34, 6.39; 6.70, 6.58; 6.32, 6.68 |
 | The unbroken wait | 22.6, 21.9, 21.7 | 21.9, 22.0, 21.4 |
 
+## Tuning the copies
+
+Copies are made only in the first pass, so the 5 to 15% above, which compared whole waits, had the reverse pass's scatter in it. Jobs of 7,200 steps, which took about 51 s, later ran in turn on 31 real machines.
+Four local nodes of two threads ran 362 x 362 x 16 cells for 1,500 steps, on a loaded host. Each set had one checksum.
+
+| First pass, s | Real machines | Local nodes |
+|---|---|---|
+| As built | 16.9, 16.2, 17.7, 18.3 | 6.5, 6.0 |
+| No copies | 15.3, 15.1 | 6.0, 5.8 |
+| Packing at the lowest priority | | 7.1, 7.2 |
+| That, with parcels of one group, sent at 50 MB/s | 16.6, 17.2, 16.1 | 7.2 |
+
+**So copies cost about 2 s, which is 4% of the job, and the aim of 2% is still missed.** Locally they were 0.8 of the 1.7 GB that the job sent. The last row's gain on real machines is within the scatter, its last two
+runs had other stretches too, and it lost locally. So nothing was changed. The trials are in the commit "Try other ways to send snapshots' copies, and to read a checkpoint". Copying only every second snapshot was not tried.
+After a loss it would sweep half of the remaining steps again, which I estimate at more than the loss costs today.
+
+**The pace after a loss.** Six equal local nodes took 3.84 and 3.89 ms for a reversed step before a notice, and 4.16 and 4.03 after it. In the first of those runs, the heir's work grew by 0.3 ms, and the others' by 0 to 0.5.
+So the heir did not set the pace, and the design costs 4 to 8% there. The rest of the fifth that real machines showed is not traced. A suspect is that the spare retraces cuts which suited the lost machine's speed.
+
 ## What was wrong
 
 - **A window of 1 MiB** was enough on real machines, but not behind relays with round trips of about 35 ms. And a copy was given up wherever it stood, so a link that was a little too slow carried a part

@@ -94,7 +94,7 @@ impl Copies {
     }
 
     pub fn open(&self) {
-        // Spares the copies' packing and bytes, 5 to 15% of a job. Off, since a loss then makes all
+        // Spares the copies' packing and bytes, about 4% of a job. Off, since a loss then makes all
         // blocks sweep again. Turn it on only to time them: see `journal/snapshots-with-a-partner.md`.
         let is_off = std::env::var_os("EBBTIDE_NO_COPIES").is_some();
         self.links.trays.change(|held| (held.is_open, held.is_partner_full) = (true, is_off));
