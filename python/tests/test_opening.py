@@ -330,3 +330,27 @@ def test_tiles_must_fill_the_grid_that_they_state(files, whole):
     assert eb.open(paths).equals(whole)
     with pytest.raises(eb.InputError, match="4 of the 6 cells"):
         eb.open(paths[1:])
+
+
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+@pytest.mark.parametrize("odd", ["a lost day", "an initial state"])
+def test_one_odd_step_hides_no_missing_month(files, calendar, odd):
+    times = xr.date_range("2023-01-01", periods=180, freq="12h", calendar=calendar).values
+    times = np.delete(times[::2], 5) if odd == "a lost day" else np.r_[times[:1], times[1::2]]
+    paths = files(*cut(along("time", times), "time", 31))
+    assert eb.open(paths).sizes["time"] == len(times)
+    with pytest.raises(eb.InputError, match="missing along `time`"):
+        eb.open(paths[::2])
+
+
+def test_a_short_step_at_new_year_is_no_gap(files):
+    starts = [pd.date_range(x, periods=4, freq="8D") for x in ("2019-12-03", "2020-01-01")]
+    paths = files(*cut(along("time", np.concatenate(starts)), "time", 1))
+    assert eb.open(paths).sizes["time"] == 8
+    with pytest.raises(eb.InputError, match="missing along `time`"):
+        eb.open(paths[:1] + paths[2:])
+
+
+def test_one_tile_may_be_joined_in_time(files):
+    tile = along("T", 60.0 * np.arange(4)).expand_dims(X=[0.5, 1.5])
+    assert eb.open(files(*cut(tile.assign_attrs(tile_number=1, Nx=6), "T", 2))).equals(tile)

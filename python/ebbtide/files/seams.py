@@ -13,6 +13,8 @@ from ebbtide.files.values import holds_times
 ALIKE = 1.1
 #: Months differ by less than this factor, and a missing record makes a step longer by more.
 SKIPPED = 1.5
+#: Times are still regular if no more than this part of the steps within the files are long.
+RARE = 0.1
 
 
 def gaps(files: Sequence[Any], whole: Any, dims: Sequence[Any]) -> Iterator[str]:
@@ -31,9 +33,11 @@ def gaps(files: Sequence[Any], whole: Any, dims: Sequence[Any]) -> Iterator[str]
                     f"a file may be missing along `{dim}`, since nothing shows that {cells[at]} "
                     f"and {cells[at + 1]} are neighbours"
                 )
-    for file in files:
-        for dim, count in _stated_sizes(file):
-            if whole.sizes.get(dim, count) < count:
+    for stated in (dict(_stated_sizes(file)) for file in files):
+        # One tile's records may be joined, as its file may be opened.
+        are_tiles = any(dim in dims or f"{dim}p1" in dims for dim in stated)
+        for dim, count in stated.items():
+            if are_tiles and whole.sizes.get(dim, count) < count:
                 yield (
                     f"tiles are missing along `{dim}`, since they have {whole.sizes[dim]} of the "
                     f"{count} cells that they state"
@@ -49,8 +53,10 @@ def _doubts(files: Sequence[Any], whole: Any, dim: Any) -> NDArray[np.bool_]:
     steps = abs(np.diff(cells.astype(float) if cells.dtype.kind in "iu" else cells))
     if has_dates(whole[dim]) or stated_role(whole[dim]) == "time" or matches(NAMES["time"], dim):
         # Each record bears its time, and readings come when they will. Only a broken beat is a gap.
-        is_long = np.asarray(steps >= SKIPPED * steps.min(), bool)
-        return is_long & is_open & ~(is_long & ~is_open).any()
+        beat = np.sort(steps)[len(steps) // 4]  # A year or a run may end with a short step.
+        meant = steps[~is_open]
+        is_regular = np.count_nonzero(meant >= SKIPPED * beat) <= RARE * len(meant)
+        return is_open & is_regular & np.asarray(steps >= SKIPPED * meant.max(initial=beat), bool)
     if len(steps) == 1:
         return is_open & (cells.dtype.kind not in "iu" or steps[0] != 1)
     is_longer = np.zeros_like(is_open)
