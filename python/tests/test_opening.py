@@ -354,3 +354,14 @@ def test_a_short_step_at_new_year_is_no_gap(files):
 def test_one_tile_may_be_joined_in_time(files):
     tile = along("T", 60.0 * np.arange(4)).expand_dims(X=[0.5, 1.5])
     assert eb.open(files(*cut(tile.assign_attrs(tile_number=1, Nx=6), "T", 2))).equals(tile)
+
+
+def test_python_ends_quietly_with_a_users_file_still_open(files):
+    [path] = files(WHOLE)
+    script = f"""
+import xarray, ebbtide
+theirs = xarray.open_dataset({str(path)!r}).load()
+ours = ebbtide.open({str(path)!r}).load()
+"""
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=300)
+    assert ended.returncode == 0 and b"excepthook" not in ended.stderr

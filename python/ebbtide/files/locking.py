@@ -95,9 +95,13 @@ def _guard(kind: Any) -> None:
         else:
             _dropped.append(file._grpid)
 
-    # Older releases have an immutable class.
-    gc.get_referents(vars(kind))[0]["_close"] = close_in_turn
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(kind))
+    def close_by(method: Any) -> None:
+        # Older releases have an immutable class.
+        gc.get_referents(vars(kind))[0]["_close"] = method
+        ctypes.pythonapi.PyType_Modified(ctypes.py_object(kind))
+
+    close_by(close_in_turn)
+    atexit.register(close_by, close)  # A file may outlive this module's globals.
 
 
 @atexit.register
