@@ -217,3 +217,40 @@ def test_a_rule_that_a_rank_away_from_its_use_would_skip_is_not_proved(gradient,
 
     assert eb.trace(model_with(lambda g: 2 * g), INPUTS, ranks=4).rank_check == PROVED
     assert_refused(gradient, model_with(lambda g: g + 0.1), wrt="f")
+
+
+#: Steps that come from one line, and differ only in where they take from.
+REPEATS = {
+    "rows": lambda g, f, i, at: np.sin(i["long"][...][at : at + 12])[g.tile[0], None],
+    "reversed": lambda g, f, i, at: i["long"][...][:12][:: 1 - 2 * at][g.tile[1]],
+    "spread": lambda g, f, i, at: np.broadcast_to(i["long"][...][at:][:12], (12, 12))[g.tile],
+    "constants": lambda g, f, i, at: f * np.minimum(LINE, 11 - at)[g.tile[1]],
+    "edges": lambda g, f, i, at: (e := g.edge("east", inset=at)).set(f, 2 * e.take(f)),
+}
+
+
+@pytest.mark.parametrize("name", REPEATS)
+def test_each_repeat_of_a_step_must_be_that_of_one_rank(name):
+    def is_proved(on_the_last):
+        def model(comm, inputs):
+            grid, f = on_grid(comm, inputs)
+            total = f
+            for at in on_the_last if comm.rank == 3 else (0, 1, 0, 0):
+                total = np.sin(total + REPEATS[name](grid, f, inputs, at))
+            eb.add_misfit(total**2)
+
+        inputs = INPUTS | {"long": np.arange(13.0)}
+        return eb.trace(model, inputs, ranks=4).rank_check == PROVED
+
+    assert is_proved((0, 1, 0, 0))
+    assert not any(map(is_proved, [(0, 1, 0, 1), (0, 0, 0, 0), (0, 0, 1, 0), (0, 1, 0)]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for a whole array")
+def test_a_function_of_y_may_be_exchanged_if_only_x_is_divided():
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (8, 8))
+        f, (y, _) = grid.read(inputs["f"]), grid.indices()
+        eb.add_misfit(f * grid.at(grid.exchange(np.where(y < 7, np.ones_like(f), 0.0)), y=-1))
+
+    assert eb.trace(model, {"f": np.ones((8, 8))}, ranks=2).rank_check == PROVED
