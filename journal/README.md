@@ -227,6 +227,7 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 - [Evidence for each promise](evidence.md)
 - [Checking the promises on real machines](fault-check.md)
 - [One gradient for 104 minutes under faults](long-run.md)
+- [An hour under faults, and the recorded history of 0.5.0](an-hour-under-faults.md)
 - [Testing on random programs](random-programs.md)
 
 ## Building and testing
