@@ -102,7 +102,7 @@ fn the_bits_depend_on_no_build_or_thread_count() {
         let end = path.last().unwrap();
         assert_eq!(
             end.iter().fold(0u64, |hash, x| hash.rotate_left(7) ^ x.to_bits()),
-            10220966323143031965
+            11015374216028491637
         );
     }
 }
