@@ -219,6 +219,7 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 - [The speed targets, on real machines](cluster-figures.md)
 - [The figures of 0.2.0, and of the build before it](second-release-figures.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
+- [The figures of 0.5.0 on one machine](fifth-release-figures.md)
 
 ## Checking the promises
 

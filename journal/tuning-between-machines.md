@@ -83,6 +83,8 @@ With no robbery, the busiest machine works 1.35 to 1.4 times as long as the mean
 | The log may be left | 5.2 ms a step against 7.3, while one machine is robbed. |
 | A stall counts for 0.2 in reverse, such a move must promise 0.5 s, and a spared machine keeps its pace | **None.** The table above suggests that 0.2 is too little. |
 
+In one turn of the replay, on 16 machines, the two passes took 12.7 + 17.4 and 11.3 + 20.3 s as they are. They took 15.2 + 17.8 with fixed cuts, and 12.5 + 16.4 when leads counted in full. All had one checksum.
+
 [The replay of recorded machines](wire.md#the-replay) reports no stolen time, so it cannot time the last four rows. No rule was shown to gain nothing, so none was deleted. Longer windows, more lanes and narrower margins were not tried again. Repeats are 0.99 a step, and cannot be fewer.
 
 ## The leads of the design

@@ -131,7 +131,10 @@ caller 0.25 s, or 0.6 s for each GB.
 ## The replay
 
 `python -m bench.machines.replay` imitates 32 recorded machines on one. Before lanes, with 16 machines of two cores and 1,200 steps, blocks took 78 s, or 5.4 floors. The prototype took 37 and 49 s.
-Those figures are from the script that this one was adapted from. This one has run only with two or three machines, to show that it works.
+Those figures are from the script that this one was adapted from.
+
+This one ran 640 steps on 16 machines of two Zen 3 cores, in turn with 0.4.0. That release's two passes took 13.0 + 31.4, 12.7 + 31.2 and 11.6 + 28.5 s. A trial build of 0.5.0 took 12.7 + 17.4, and 11.3 + 20.3 in its next job.
+**That is 1.5 times as fast, where the aim was 2.5.** It is also only one turn of three, since our limit on time cut the other two short and lost their figures. In one of those, a job moved to faster machines and took about 48 s.
 
 ## What is next
 
