@@ -68,9 +68,38 @@ The slow runs had mostly left the log, which looked like the cause. The rounds o
 | Off it, in cuts that were chosen in reverse | 5.5 (1) | 5.2 (12) | 7.5 (6) |
 
 **One machine that loses a quarter of its time costs more than leaving the log does.** The balancer's prices have that the other way round, and it once bore 7 to 12 ms for 1,000 steps before it left. But such a robbery lasted
-only 3 to 10 s, and then often passed to another machine. So a readier rule may gain or lose, and was not timed. In 17 of 28 such spans the machine had been among the six most robbed of the first pass.
+only 3 to 10 s, and then often passed to another machine. So a readier rule may gain or lose, and is timed below. In 17 of 28 such spans the machine had been among the six most robbed of the first pass.
 
 With no robbery, the busiest machine works 1.35 to 1.4 times as long as the mean one, which is what the replay above allows.
+
+## Leaving the log sooner
+
+The commit "Keep the scratch trial of leaving the log sooner" has this build, as a patch to fbf1ed38, and its scripts.
+
+A fit to those rounds put a stall in reverse at 0.6 of one in the first pass, where the balancer counts 0.2. In a rough replay of their thefts, 0.6 to 0.8 took 0.7 to 2.3 s off the mean job's 36.5, nearly all in the two
+robbed jobs. Asking a move to promise 0.1 or 0.25 s in place of 0.5 then changed that by -0.4 to +0.6 s. So only the first number was tried, as 0.7, on 31 real machines with busy hosts. The eight jobs had one checksum.
+
+| In order | 1, cold | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| A stall counts for | 0.2 | **0.7** | **0.7** | 0.2 | 0.2 | **0.7** | **0.7** | 0.2 |
+| The reverse pass, s | 50.3 | 39.6 | 43.7 | 46.7 | 40.5 | 35.1 | 32.8 | 44.6 |
+| Repeats off the log, of about 7,070 | 2,714 | 140 | 1,343 | 180 | 899 | 535 | 150 | 1,057 |
+
+**The jobs with 0.7 were quicker, at 37.8 s against 45.5, but the rule cannot have caused much of that.** It acts only by leaving the log. Jobs 2, 4 and 7 stayed on it, and took from 33 to 47 s. Job 6 left only for its
+last 550 steps. These are ms for a reversed step, with their standard errors and the number of spans.
+
+| The worst theft among machines with cells | Under 10% | 10 to 20% | Over 20% |
+|---|---|---|---|
+| On the log, in the jobs with 0.2 | 5.0 ± 0.1 (37) | 5.5 ± 0.2 (34) | 8.2 ± 0.5 (22) |
+| On the log, in those with 0.7 | 4.5 ± 0.1 (38) | 5.2 ± 0.1 (45) | 5.6 ± 0.3 (21) |
+| Wholly off it, in all eight | 6.8 ± 0.4 (8) | 6.1 ± 0.3 (11) | 7.9 ± 1.1 (4) |
+
+The first two rows did the same work, so the jobs with 0.7 had milder hosts, even where no theft showed. The others also met all six spans with thefts over 35%, which took 10 to 18 ms a step. In three of their jobs the
+log was left late, and a readier rule might have saved a part of that. But twice 0.7 left it at 4.3 to 4.8 ms a step, and the next spans took 5.2 to 8.1. A step off the log also cost more than the earlier 5.2 ms.
+**So 0.2 stays. The trial shows no sure gain, and does not rule one out.**
+
+The same jobs tried [the hint that fewer followers are quicker](tuning-sweeps.md#what-was-tried). One block among several already counts on only two, so they took turns with one, which doubles the lanes, every two seconds.
+One follower gave 1.16 ± 0.03 of a job's mean pace in the first pass, against 1.08 ± 0.04 for two. In reverse they gave 1.01 ± 0.02 and 1.00 ± 0.02. The first gap is under two standard errors, so two stay.
 
 ## What each rule gains
 
@@ -80,12 +109,14 @@ With no robbery, the busiest machine works 1.35 to 1.4 times as long as the mean
 | Leads count for 0.4, and lags in full | Only that replay: 5% of the reverse pass, and 6% of the first. |
 | Robbed machines are spared | First passes took 18.8 to 21.9 s under the calm rules, which also measured speeds otherwise. |
 | Their thefts count for 0.3 | In one run, counting them in full left up to 10 machines idle. That shortened the first pass, and its reverse pass was robbed. |
-| The log may be left | 5.2 ms a step against 7.3, while one machine is robbed. |
-| A stall counts for 0.2 in reverse, such a move must promise 0.5 s, and a spared machine keeps its pace | **None.** The table above suggests that 0.2 is too little. |
+| The log may be left | 5.2 ms a step against 7.3, while one machine is robbed. On busier hosts it was 6.1 to 6.8 against 6.9. |
+| A stall counts for 0.2 in reverse | 45.5 s against 37.8 with 0.7, [in jobs whose hosts differed too much](#leaving-the-log-sooner) to tell. |
+| Such a move must promise 0.5 s | Only that rough replay, in which less gained nothing sure. |
+| A spared machine keeps its pace | **None.** |
 
 In one turn of the replay, on 16 machines, the two passes took 12.7 + 17.4 and 11.3 + 20.3 s as they are. They took 15.2 + 17.8 with fixed cuts, and 12.5 + 16.4 when leads counted in full. All had one checksum.
 
-[The replay of recorded machines](wire.md#the-replay) reports no stolen time, so it cannot time the last four rows. No rule was shown to gain nothing, so none was deleted. Longer windows, more lanes and narrower margins were not tried again. Repeats are 0.99 a step, and cannot be fewer.
+[The replay of recorded machines](wire.md#the-replay) reports no stolen time, so it cannot time the last six rows. No rule was shown to gain nothing, so none was deleted. Longer windows and narrower margins were not tried again. Repeats are 0.99 a step, and cannot be fewer.
 
 ## The leads of the design
 
