@@ -8,6 +8,7 @@ import xarray
 from numpy.testing import assert_allclose
 
 import ebbtide as eb
+from ebbtide.files import streams
 
 
 @pytest.fixture
@@ -156,12 +157,22 @@ def test_events_must_have_their_cells_in_one_order(run):
             eb.value_and_gradient(model, events, **run)
 
 
-def test_data_may_be_the_first_array_changed_in_place(run):
-    matrix, seen = STORMS[1]["matrix"], STORMS[1]["seen"].copy()
+@pytest.mark.parametrize("is_sent_first", [False, True])
+def test_data_may_be_the_first_array_changed_in_place(run, is_sent_first):
+    # No other test has left these values in the cluster's store.
+    matrix, first = STORMS[1]["matrix"], STORMS[1]["seen"] + 0.125 + is_sent_first
+    seen = first.copy()
     with eb.value_and_gradient(linear, STORMS[1] | {"seen": seen}, **run) as objective:
+        if is_sent_first:
+            objective(np.ones(5))
         seen *= 3
         assert_allclose(objective(np.zeros(5), data={"seen": seen})[1], -seen @ matrix)
-        assert_allclose(objective(np.zeros(5))[1], -STORMS[1]["seen"] @ matrix)
+        if is_sent_first or seen.size < streams.LEAST_ELEMENTS:
+            assert_allclose(objective(np.zeros(5))[1], -first @ matrix)
+        else:
+            # A large array is not copied, so its first values are gone.
+            with pytest.raises(eb.InputError, match="`seen` has changed"):
+                objective(np.zeros(5))
 
 
 def test_new_data_counts_for_one_call(run):
