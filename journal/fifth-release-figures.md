@@ -102,6 +102,23 @@ Where both passes took over 15 s, the figure is the first gradient's, and so the
 The jet's gradients were within 1e-11 of JAX's. The regional model's were only within 1e-5, though its misfit was within 6e-15. Its radiation condition amplifies rounding: when its inputs changed in their last bit,
 JAX's own gradients moved by up to 8e-6. For each of the 26 controls, ours differed from JAX's by between one and about ten times as much as JAX's did from itself.
 
+## The last trial
+
+The four models of the robbed host ran again on a calm one, at de80b456, and the manual gives these ratios. The two ocean models ran on other cores in this version's turns only, which favours 0.4.0.
+
+| | Small: 0.4.0 | Now | Large: 0.4.0 | Now |
+|---|---|---|---|---|
+| Shallow water | 0.50, 0.55, 0.53 | 0.47, 0.38, 0.41 | 1.34, 1.41, 1.16 | 1.38, 1.41, 1.46 |
+| Tracers | 0.25, 0.26, 0.26 | 0.24, 0.27, 0.26 | 0.95, 0.86, 0.82 | 0.95, 0.78, 0.87 |
+| Particles | 0.111, 0.123, 0.111 | 0.122, 0.106, 0.114 | 1.12, 1.01, 0.98 | 1.01, 0.79, 1.29 |
+| Mesh | 0.099, 0.097, 0.099 | 0.099, 0.145, 0.111 | 0.86, 0.93, 0.63 | **1.13, 1.04, 0.99** |
+
+**The large mesh was the slower in both trials,** with the same bits, and we have not looked for a cause. Large shallow water reversed in 4.5, 5.1 and 5.4 forward runs, and in 4.0 to 4.9 with 0.4.0. Small tracers once took 5.2.
+No model's median for compiling was a fifth longer.
+
+The regional model's first gradients took 11.2, 10.6 and 11.6 in their passes, and reversed in 6.3 to 6.8 forward runs. The jet now runs on plain ranks by default, and took 7.0, 5.1 and 5.3.
+Neither gradient was held against JAX's again in this trial.
+
 ## The figures that the manual gave before
 
 With 0.3.0, the whole main job took 298 s once on 32 Zen 5 cores: 53 in its first pass and 241 in reverse. On plain ranks it took 446. A grid of 64 x 32 x 3 cells took 1.9 s on a block, and 1.4 on plain ranks.
