@@ -106,3 +106,19 @@ commands that failed because the build had not been copied, and 123 on half an h
 
 Blocks now gain from real machines up to about 32, where they once lost. Does a job of 4,096 ranks on 2048 x 2048 x 16 cells start, outlive the loss of a tenth of its machines, and save, on 1,000 machines of one core?
 It is a question of robustness, and not of speed. Nodes as processes cannot answer it: 300 of them saved 64 steps of that job, but so starved each other that three links were given up. The job has 1,000 steps, and runs once.
+
+**A thousand were refused again, so the answer is for 500: yes.** Three controllers had four cores and ran no ranks, and the job took the other 497. The build was eca7a79a with the new
+[choice of machines](how-many-machines.md), and with scratch variants that were off. The job ran twice, since the first ended before the loss could be ordered.
+
+| Seconds from submission | Unbroken, from an empty store | With 50 machines destroyed |
+|---|---|---|
+| Accepted | 11.2 | 3.2 |
+| The first pass begins | 18.3 | 5.4 |
+| The last step before the loss, and the first after it | | 18.8 and 26.0 |
+| The reverse pass begins | 32.6 | 31.3 |
+| Saved | 70.0 | 76.5 |
+| A step forward and in reverse, ms | 12 and 29 | 15 and 38 |
+| Repeats | 955 | 1,497 |
+
+The lost machines were five runs of ten. One recovery took them all, from a checkpoint 96 steps back, and exactly those 50 were down at the end. Both runs had one checksum, which began with 691718f5.
+It was not compared with a run on one machine. The cluster cost about 90 core-hours.

@@ -58,6 +58,18 @@ Another set ran the same job with this rule. Half of its 64 machines had no rati
 Just before, with only 32 up, it had mostly chosen 31, and taken 49 to 52 s unless a machine was robbed. **So its choice was within 6% of the best of those four, but 64 machines gain nothing over 32.** The old rule did not run on
 this set, and the 41 s of the best 31 did not come again. So this shows that fewer machines lose nothing, and not that the rule is quicker.
 
+## A job with little work for each crossing
+
+A unit test's job of 1,000 s and 20,000 crossings fell from 25 machines to 6 under this rule, and was given ten times the work. Was that fall right? The coastal model on 181 x 181 columns for 2,000 steps
+has about as little work for each crossing, and ran once on each count of 32 real machines.
+
+| Machines | 1 | 2 | 4 | 8 | 16 | Its own choice, which was 2 |
+|---|---|---|---|---|---|---|
+| Both sweeps, s | 6.5 | 5.7 | 8.7 | 10.8 | 15.9 | 6.0 |
+
+So such a job does best on very few, and the rule chose well. A milder rule, which charged only slow machines' stalls, kept the old test, but no longer held the main job to under 48 of 64 unrated machines.
+It was not timed. The old rule did not run on this job.
+
 ## What is not known
 
 - Nothing was measured beyond 63 machines. Stalls must overlap in the end, so a sum that grows without limit may give a very large job too few. A program's earlier jobs correct that, and `--machines` overrides it.

@@ -205,3 +205,47 @@ which are no longer robbed. Even shares could take up to a third off that pass, 
 
 The first four were in one run of the third row's build, which took 191 s. The run with two destroyed machines took 151 s. Both had their unbroken checksums. The paces are means of whole epochs. Each epoch began at about the last one's pace if
 it had a spare. The first run slowed where a robbed machine made it leave the log. Why the second slowed was not traced, so a loss may cost more than these figures say.
+
+## The release
+
+**The eleventh question** was put to eca7a79a, with 7,200 steps, on machines with AVX-512. Their floor for that job was 22 s. The jobs ran in this order, and had one checksum.
+
+| Machines up | Used | Wait, s | First pass + reverse |
+|---|---|---|---|
+| 32 | 31, by its own choice, cold and unrated | 63.8 | 18.1 + 39.7 |
+| 32 | 16 | 70.4 | 20.2 + 47.7 |
+| 32 | 32 | 54.8 | 18.1 + 34.5 |
+| 32 | 8 | 101.0 | 28.7 + 69.5 |
+| 32 | 31, by its own choice | 50.7 | 16.2 + 32.2 |
+| 32 | 31, a plain forward run, twice | 14.4, 11.7 | 12.7, 10.4 |
+| 32 | 31, with the page cache synced and emptied every second | 50.5 | 16.1 + 32.2 |
+| 64 | 59, by its own choice | 52.5 | 15.3 + 34.5 |
+| 64 | 31 | 41.3 | 12.7 + 26.9 |
+| 64 | 59, by its own choice | 60.5 | 20.4 + 38.0 |
+| 64 | 63 | 58.3 | 16.8 + 39.5 |
+
+**More machines were slower,** which led to a new [choice of how many](how-many-machines.md). The reverse pass is well within five forward runs. The log does not need the page cache, though the hosts' own
+caches may have served it. The build of the sixth question was carried along, but the time ran out before it ran, so **it is still not shown that an unbroken job has become quicker since then.**
+
+**The twelfth** is answered in [tuning between machines](tuning-between-machines.md): no other constant clearly won.
+
+**The thirteenth** was put to fbf1ed38, on the busiest hosts so far. One machine missed the first run, since it had not finished its floor in time. That floor was 66 s.
+
+| In order | Machines | Wait, s | First pass + reverse | Repeats read from the log |
+|---|---|---|---|---|
+| This build, cold | 26 | 186 | 49 + 131 | 24% |
+| 0.4.0, cold, with two moves | 31, then 29 | 467 | 112 + 341 | 81% |
+| This build, cold | 27 | 183 | 50 + 125 | 76% |
+| This build | 27 | 182 | 57 + 122 | 99% |
+| This build, cold, held to 29, with three losses | 29 | 180 | 46 + 115 | 33% |
+
+**That is 2.5 times as fast as 0.4.0, where the aim is 3.5, and 2.8 floors.** All had the checksum 5e51582a, which on one machine is within 9.1e-13 of the known answer. The new rule took four or five machines fewer than the old one would
+have. The run on 29 was the quickest in spite of its losses, so **that rule may cost the whole job something,** but the weather changes as much.
+
+The losses added 3.4 s (destroyed in the first pass), 5.3 s (destroyed in reverse) and 2.2 s (SIGTERM in reverse), counted until the job passed its furthest step. A reversed step took 5.5, 5.9 and 6.2 ms in the three epochs that had any.
+
+Each machine also ran its block of 181 x 181 columns alone, twice with each build in turn. In the median, this build's first pass took 1.55 s against 1.47, and its reverse pass 4.7 s against 5.6.
+**So with AVX-512 the kernels gain nothing forward, and about 1.2 in reverse.** One Zen 4 with 32 cores agreed, in one turn of 7,200 steps: 33.9 + 108.5 s against 35.5 + 129.4. It ran the whole job at eca7a79a in 454 s (105 + 330),
+partly beside the copying of files, and a plain forward run in 91 s.
+
+What is left is as before. The mean machine's work is about 1.4 floors, the busiest works 1.4 times as long as that on calm hosts, and a robbed machine holds all the others up.

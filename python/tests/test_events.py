@@ -162,9 +162,9 @@ def test_data_may_be_the_first_array_changed_in_place(run, is_sent_first):
     # No other test has left these values in the cluster's store.
     matrix, first = STORMS[1]["matrix"], STORMS[1]["seen"] + 0.125 + is_sent_first
     seen = first.copy()
+    if is_sent_first:
+        eb.gradient(linear, STORMS[1] | {"seen": first, "x": np.ones(5)}, **run)
     with eb.value_and_gradient(linear, STORMS[1] | {"seen": seen}, **run) as objective:
-        if is_sent_first:
-            objective(np.ones(5))
         seen *= 3
         assert_allclose(objective(np.zeros(5), data={"seen": seen})[1], -seen @ matrix)
         if is_sent_first or seen.size < streams.LEAST_ELEMENTS:
