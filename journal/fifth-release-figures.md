@@ -25,7 +25,7 @@ This is fbf1ed38, on a calm host. The rows are in the order in which they ran. T
 | The same trial | 1.61 + 4.95, 1.15 + 4.62, 1.17 + 4.60 | 1.08 + 3.39, 1.03 + 3.36, 1.02 + 3.37 |
 | A robbed host, at eca7a79a | 1.26 + 5.20, 1.72 + 7.31, 1.74 + 7.07 | 1.56 + 4.71, 1.54 + 5.48, 1.53 + 4.45 |
 
-That gain is 1.3 too. The two releases' gradients were within 1e-12 of each other. **Neither size was timed with AVX-512.**
+That gain is 1.3 too. The two releases' gradients were within 1e-12 of each other. [Fewer runs with AVX-512](where-the-time-goes.md#the-release) gained about 1.2 in reverse, and nothing forward.
 
 ## The peers
 
@@ -39,7 +39,9 @@ These are of eca7a79a and the main grid, on the robbed host. Its cores waited fo
 
 **Those ratios probably flatter Ebbtide.** The C++ took 64 to 94 ns of a core for a cell and a step, and it has taken 21 on another machine. Its vectors are eight wide, and every rank waits for the slowest in each step.
 
-The expert's gradient was built with clang 19 and Enzyme 0.0.290, and agreed with ours within 2e-13 on 256 x 256 cells. It was not timed on an idle machine, so **the aim of four times its speed is not shown.**
+The expert's gradient was built with clang 19 and Enzyme 0.0.290, and agreed with ours within 2e-13 on 256 x 256 cells. One turn then ran at 8917058c, on a Zen 4 with AVX-512 that was otherwise idle, for 800 steps on 32 ranks.
+Enzyme took 87.1 s in 22 GiB, with 1,581 forward steps. Ebbtide took 8.1 + 19.9 s in 18 GiB, and 33.1 s with compiling. The C++ forward run took 19.9 s, and Ebbtide's 5.3. **That is 3.1 times the expert's speed, where the aim is four.**
+There was time for only that turn.
 
 ## The suite
 

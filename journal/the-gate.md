@@ -120,3 +120,6 @@ until a node bounds its threads for the disk.
 | The whole gate, from a clean clone | 3,911 s | 1,161 s, of which the queue took 880 |
 
 That run was on 32 cores, with some other work beside it. It ran 8,956 tests, and one failed, through a real fault of the product.
+
+At the release it has about 9,300 tests. It took 18 to 20 minutes on calm hosts, and 26 in one run from whose processors the host took 2,846 s. In that run one test failed because it had relied on what earlier tests left in their store,
+and one because joining two lone rows now needs `allow_gaps`.

@@ -115,7 +115,9 @@ def test_files_at_urls_are_joined_and_pickled(bucket, tmp_path):
     urls = [
         upload(bucket, tmp_path, x, SEA.isel(lat=[n])) for n, x in enumerate(["a.nc", "b.zarr"])
     ]
-    assert pickle.loads(pickle.dumps(eb.open(urls))).equals(SEA.sortby("lat"))
+    # Two lone rows cannot show that they are neighbours.
+    joined = eb.open(urls, allow_gaps=True)
+    assert pickle.loads(pickle.dumps(joined)).equals(SEA.sortby("lat"))
 
 
 def test_a_store_is_read_as_it_is_used_and_in_one_version(bucket, tmp_path):
