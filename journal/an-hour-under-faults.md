@@ -43,7 +43,7 @@ No run gave a wrong bit or lost a result.
 One older rule was relaxed. A job [no longer waits](absent-holders.md) for a checkpoint's holders, so the rule now lets it start from an older one while two or more nodes are away. The hour did so twice, by under 200 steps,
 and the storm twice behind a partition, once by most of a job. Another rule no longer counts a question that found no node and was asked again.
 
-A reviewer found the second change sound, and **the first looser than the new promise.** It counts nodes that were away at any time in its window, and not together. It also does not check that a later checkpoint is taken up when its holders
+A separate reading found the second change sound, and **the first looser than the new promise.** It counts nodes that were away at any time in its window, and not together. It also does not check that a later checkpoint is taken up when its holders
 return. So the history is weak evidence for that promise. A separate test on real processes saw such a checkpoint taken up 11 times of 11.
 
 These runs have no evidence for zones, results over 512 MiB, the loss of most controllers while others run, or a leader that steps aside. The hour and the lapse of members ran only at eca7a79a, and streamed inputs only in the longer storm.
