@@ -39,7 +39,8 @@ def clocks(worker, memory):
             values = np.frombuffer(os.pread(memory, min(2**24, end - at), at))
             for i in np.flatnonzero((values > MARK + 100) & (values <= MARK + STEPS)):
                 found.setdefault(values[i] - MARK, []).append(at + 8 * int(i))
-    return {int(n): found[n] for n in sorted(found) if n % 1 == 0 and len(found[n]) >= 64}
+    # A checkpoint can leave a stale state at any step, with more cells than a snapshot has.
+    return {int(n): found[n] for n in sorted(found) if n % 1 == 0 and len(found[n]) % 64 == 0}
 
 
 @pytest.mark.parametrize("plain_ranks", [False, True], ids=["blocks", "plain"])
