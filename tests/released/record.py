@@ -18,8 +18,8 @@ import cases
 from harness import ask, ebbtide, eventually, start
 
 ADDRESSES = [f"127.21.0.{number}:21007" for number in (1, 2, 3)]
-#: Caches and logs are left out.
-UNKEPT = {"kernels", "scratch", "node.log", "node.stderr", "__pycache__"}
+#: Caches, logs and kept executables are left out.
+UNKEPT = {"builds", "kernels", "scratch", "node.log", "node.stderr", "__pycache__"}
 
 
 def do(*arguments, **options):
