@@ -64,6 +64,7 @@ impl Writer<'_> {
         let ties = self.b.binary(Binary::And, self.mask(Cells::Counted), ties)?;
         let first = self.over_cells(Reduction::Min, ties, places)?;
         let (is_first, zero) = (self.b.binary(Binary::Equal, places, first)?, self.b.float(0.0));
+        let is_first = self.b.binary(Binary::And, self.mask(Cells::Counted), is_first)?;
         let own = self.b.select(is_first, field, zero)?;
         let scalar = Type::scalar(DType::Float);
         let own = self.emit(Op::Total, &[own], &scalar)?;

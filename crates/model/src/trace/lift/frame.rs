@@ -18,7 +18,6 @@ pub enum Cells {
     Counted,
     /// Those with their halos.
     Padded,
-    Laps,
 }
 
 impl Cells {
@@ -73,9 +72,21 @@ impl<'a> Framing<'a> {
         })
     }
 
-    /// The places of the laps' cells, and of those that they stand for.
+    /// The places of the laps' cells, and of those that they stand for. A padded field has values
+    /// beyond a wall too, so the laps go on for a halo there.
     pub fn images(&self) -> [Arc<[usize]>; 2] {
-        let pairs = self.cells().map(|(place, cell)| (place, self.place(cell)));
+        let [rows, columns] = [0, 1].map(|axis| {
+            let (extent, corner, lap) =
+                (self.grid.shape()[axis], self.corner[axis], self.laps[axis]);
+            let beyond = if lap > 0 { lap } else { self.grid.halo() };
+            let own = |at: usize| match lap {
+                0 => at,
+                _ => corner + (at + corner * extent - corner) % extent,
+            };
+            Vec::from_iter((corner - beyond..corner + extent + beyond).map(|at| [at, own(at)]))
+        });
+        let places = |y: &[usize; 2], x: &[usize; 2]| [0, 1].map(|i| y[i] * self.shape[1] + x[i]);
+        let pairs = rows.iter().flat_map(|y| columns.iter().map(|x| places(y, x).into()));
         let (laps, own): (Vec<_>, Vec<_>) = pairs.filter(|(place, own)| place != own).unzip();
         [laps.into(), own.into()]
     }
@@ -88,7 +99,6 @@ impl<'a> Framing<'a> {
             Cells::Near | Cells::Padded => grid.is_near(y, x),
             Cells::Grid => true,
             Cells::Counted => grid.is_near(y, x) && place == self.place([y, x]),
-            Cells::Laps => place != self.place([y, x]),
         };
         for (place, _) in self.cells().filter(has) {
             let first = place - reach * (self.shape[1] + 1);

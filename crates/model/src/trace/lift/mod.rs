@@ -4,6 +4,7 @@
 //! finds the instructions that matter, `writer` and `fields` write them again by their forms, and
 //! `frame` has the cells that they then work on. `inland` sees that no check needs others. `boxes`
 //! puts edges and whole arrays on the frame, and `seams` joins the ends of a periodic axis.
+//! What they write is verified by a pass that shares nothing with them.
 
 mod bounds;
 mod boxes;
@@ -47,7 +48,9 @@ fn whole_grid(job: &Trace, serial: &Trace) -> Result<WholeGrid, String> {
     if let Some((line, what)) = unproved {
         return Err(format!("{line}: this keeps {what} from being proved the same on any ranks"));
     }
-    writer::write(serial, grid)
+    let whole = writer::write(serial, grid)?;
+    // A proved model is never compared, so nothing else would show a mistake in the lift.
+    whole.verify_cells().map(|()| whole).map_err(|wrong| wrong.to_string())
 }
 
 pub(super) fn has_solver(serial: &Trace) -> bool {

@@ -5,7 +5,7 @@
 //! before the grid's own cells would suffer. A copy is a sample and a spread, so its derivative and its
 //! messages are those of any other. See journal/periodic-grids.md.
 
-use super::frame::{Cells, Framing};
+use super::frame::Framing;
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::iter::repeat;
@@ -61,12 +61,13 @@ struct Seams<'a> {
 
 /// All that is constant on the frame must already repeat in the laps.
 pub fn join(RankProgram { tables, main }: &mut RankProgram, framing: &Framing) {
-    let ([y, x], marks) = (framing.laps, framing.marks(Cells::Laps));
+    let ([y, x], mut marks) = (framing.laps, vec![1.0; framing.shape[0] * framing.shape[1]]);
     let is_own = tables.new_value(Type::field(DType::Bool, &framing.shape));
     let (whole_laps, cells) = (Stale([y, y, x, x]), framing.images());
+    cells[0].iter().for_each(|&lap| marks[lap] = 0.0);
     let mut seams = Seams { tables, framing, whole_laps, cells, is_own, count: 0, is_trial: false };
     seams.block(main, &mut Known::default(), false);
-    let op = Op::Const(marks.into_iter().map(|is_lap| f64::from(!is_lap)).collect());
+    let op = Op::Const(marks.into());
     main.insts.insert(0, Inst { op, args: Vec::new(), outs: vec![is_own], site: Site::default() });
 }
 

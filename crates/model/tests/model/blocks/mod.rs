@@ -3,9 +3,11 @@
 mod at_random;
 mod edges;
 mod lifted;
+mod mixed;
 mod obstacles;
 mod operations;
 mod seams;
+mod verifier;
 
 use crate::harness::*;
 use ebbtide_ir::{Block, Blocks, Frame, Inst, Op, Program, RankProgram, Tables, WholeGrid};
@@ -45,14 +47,26 @@ fn grid(comm: &Comm, halo: usize, mask: Option<&str>) -> Grid {
 fn traced(ranks: usize, model: Model) -> Program {
     let program = trace_for_blocks(ranks, Arc::new(data()), model).unwrap();
     program.verify().unwrap();
+    if let Blocks::Obstacle(why) = &program.blocks {
+        assert!(!why.contains("blocks would get"), "the lift has made a mistake: {why}");
+    }
     program
 }
 
+fn seeds(usual: u64) -> u64 {
+    std::env::var("EBBTIDE_SEEDS").map_or(usual, |count| count.parse().unwrap())
+}
+
+/// On plain ranks.
 fn outcome(program: Program) -> Result<Outcome, String> {
+    on_a_block(&Program { blocks: Blocks::NotAsked, ..program })
+}
+
+fn on_a_block(program: &Program) -> Result<Outcome, String> {
     let wrt = WRT.into_iter().filter(|&name| program.inputs.contains_key(name));
     let options =
         Options { goal: Goal::Gradient { wrt: wrt.map(Arc::from).collect() }, ..interpreted() };
-    run(Ok(Program { blocks: Blocks::NotAsked, ..program }), &data(), options, local())
+    run(Ok(program.clone()), &data(), options, local())
 }
 
 #[track_caller]
