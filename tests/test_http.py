@@ -115,6 +115,12 @@ def test_a_job_stays_in_every_series_that_has_asked_for_it(ada):
         assert listed[name] == 1
 
 
+@pytest.mark.parametrize("field", ["inputs=@{}/plate.npz", "program=@{}/heat.program"])
+def test_a_form_is_for_one_job(ada, field):
+    status, answer = ada.ask("/v1/submit", *form(), "-F", field.format(ada.folder))
+    assert (status, "twice" in answer["message"]) == (400, True)
+
+
 def test_a_form_with_an_impossible_budget_gets_no_job(ada):
     status, answer = ada.ask("/v1/submit", *form(memory="1KiB", fresh=""))
     assert status == 422

@@ -169,3 +169,26 @@ def test_a_store_on_a_web_server_is_refused_only_if_it_has_changed(site, tmp_pat
         os.utime(file, (0, 0))
     with pytest.raises(eb.InputError, match="has changed while it was being read"):
         opened.unread.load()
+
+
+@pytest.mark.parametrize("spelling", ["s3://", "s3a://", "mapper"])
+def test_a_store_may_be_saved_over_itself(bucket, tmp_path, spelling):
+    opened = eb.open(url := upload(bucket, tmp_path, "a.zarr"))
+    target = bucket.get_mapper(url) if spelling == "mapper" else url.replace("s3://", spelling)
+    opened.assign(k=2 * opened.k).to_zarr(target, mode="w", consolidated=False)
+    assert eb.open(url).equals(SEA.assign(k=2 * SEA.k))
+
+
+def test_and_a_region_at_a_time(bucket, tmp_path):
+    opened = eb.open(url := upload(bucket, tmp_path, "a.zarr"))
+    for region in ({"n": slice(n, n + 2)} for n in (0, 2)):
+        (opened[["unread"]].isel(region) + 1).to_zarr(url, region=region, consolidated=False)
+    assert_array_equal(eb.open(url).unread, SEA.unread + 1)
+
+
+def test_a_store_is_listed_each_time_that_it_is_opened(bucket, tmp_path):
+    url = upload(bucket, tmp_path, "a.zarr")
+    assert sorted(eb.open(url)) == ["k", "unread"]
+    for file in bucket.find(f"{url}/k"):
+        bucket.pipe(file.replace(".zarr/k/", ".zarr/tide/"), bucket.cat(file))
+    assert_array_equal(eb.open(url).tide, SEA.k)

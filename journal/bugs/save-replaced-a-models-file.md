@@ -13,7 +13,7 @@
 | Tracing again under inotify, in `save` | Not built. It sees every library, but repeats the model's side effects, and a closure may name another file by then. |
 | Sparing whatever the process has read | Not built. It refuses a second run after a look at the first. |
 
-**What is left.** A bare array that the script read earlier, and a file that only another program or compiled library opens. A program file has no paths of this kind, so a loaded one spares only its inputs.
+**What is left.** A file that only another program or compiled library opens. Bare arrays and saved programs had [a later fix](save-replaced-the-restart-that-was-read.md).
 
 **Test.** `python/tests/test_files_of_models.py`.
 

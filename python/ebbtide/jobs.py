@@ -1,6 +1,6 @@
 """Jobs that go on after the Python that submitted them has ended."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import datetime
 from typing import Any, Unpack
@@ -12,6 +12,7 @@ from ebbtide.calibration.objective import Objective
 from ebbtide.calibration.saved import SavedCalibration, is_calibration
 from ebbtide.errors import Error
 from ebbtide.files import Dataset, Outline, Source
+from ebbtide.files.sources import path_of
 from ebbtide.program import Model
 from ebbtide.results import Result, fetched
 from ebbtide.run import (
@@ -81,6 +82,7 @@ class Job(Summarised):
 
     #: For one that an earlier release has pickled.
     _model_layout = False
+    _paths: Sequence[str | None] = ()
 
     def __init__(
         self,
@@ -97,6 +99,7 @@ class Job(Summarised):
         first: Any = inputs[0] if isinstance(inputs, list | tuple) and inputs else inputs
         self._inputs: Source | Outline = {} if first is None else first
         self._model_layout = model_layout
+        self._paths = [*map(path_of, inputs)] if isinstance(inputs, list | tuple) else ()
         #: What a calibration's error bars need.
         self._problem: tuple[Objective, Controls] | None = None
 
@@ -125,7 +128,11 @@ class Job(Summarised):
             result = Result(outcome, self._inputs)
         else:
             result = fetched(outcome, Dataset(self._inputs), model_layout=self._model_layout)
-        return SavedCalibration(result, self._problem) if is_calibration(result) else result
+        return (
+            SavedCalibration(result, self._problem, self._paths)
+            if is_calibration(result)
+            else result
+        )
 
     def cancel(self) -> JobReport:
         return JobReport(*self._ask(_native.cancel))

@@ -15,8 +15,10 @@ from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.files.openings import recording
+from ebbtide.files.restarts import notes_of_reading
 from ebbtide.files.sparing import guarding
 from ebbtide.forks import claim_threads
+from ebbtide.gauges.starts import check_one_start
 from ebbtide.layouts import check_layouts, check_sections, check_traced_layout, with_layout_noted
 from ebbtide.model_files import TURN, afresh, refuse_stale_bytecode, run_file
 from ebbtide.summaries import Summarised, labelled_lines
@@ -133,6 +135,9 @@ def traced(
     with recording() if is_users else nullcontext(set[str]()) as opened:
         program = _found_and_traced(model, dataset, ranks, wrt, plain_ranks)
     program._sources |= opened
+    for note in notes_of_reading(program._sources) if is_users else ():
+        program._program = program._program.with_note(note, "")
+    check_one_start(dataset, program.inputs)
     dataset.other_sources |= program._sources
     return program
 

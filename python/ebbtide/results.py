@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Outline, save_result
+from ebbtide.files.clocks import same_labels
 from ebbtide.files.labels import Label, label_of_output
 from ebbtide.files.streams import Stream
 from ebbtide.files.units import quotient
@@ -88,7 +89,7 @@ class Result(Summarised):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        save_result(self.to_dataset(), path, self._inputs.sources)
+        save_result(self.to_dataset(), path, self._inputs.sources, self._outcome.notes)
 
     def _labels(self) -> dict[str, Label]:
         for name in self._lacks:
@@ -174,7 +175,7 @@ def _without_lone_rivals(arrays: dict[str, Any]) -> dict[str, Any]:
     taken = {dim for x in arrays.values() for dim in x.dims}
     every = [(key, c.variable) for x in arrays.values() for key, c in x.coords.items()]
     last = dict(every)
-    taken |= {key for key, c in every if c.ndim or not c.equals(last[key])}
+    taken |= {key for key, c in every if c.ndim or not same_labels(c, last[key])}
     return {
         name: x.drop_vars([key for key, c in x.coords.items() if key in taken and not c.ndim])
         for name, x in arrays.items()

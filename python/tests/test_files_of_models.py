@@ -117,3 +117,33 @@ def test_one_that_a_models_file_opens_as_it_is_imported(run, tmp_path):
 def test_one_that_a_prior_is_from(run):
     prior = {"prior_mean": xr.load_dataset("start.nc").salt, "prior_sigma": 1.0}
     assert_spared(fitted(going_on(lambda: 1.0), run, **prior), "start.nc")
+
+
+@pytest.mark.parametrize("name", ["start.npz", "start.nc", "start.zarr"])
+def test_a_restart_is_known_by_its_values(run, name):
+    salt = np.load(name)["salt"] if name.endswith("npz") else eb.open(name).salt.values
+    assert_spared(eb.forward(going_on(lambda: 1), {"k": salt}, **run), name)
+    eb.forward(going_on(lambda: 1), {"k": salt + 1}, **run).save(name)
+
+
+def test_and_so_is_the_start_of_a_fit(run):
+    def fit(start, iterations):
+        return eb.calibrate(going_on(lambda: 9), start, wrt="k", iterations=iterations, **run)
+
+    run["logbook"] = "logbook"
+    for iterations in 0, 1, 1:
+        fit(K, iterations).save("fit.nc")
+    assert_spared(fit({"k": eb.open("fit.nc").k.values}, 1), "fit.nc")
+
+
+@pytest.mark.parametrize(("name", "opener"), OPENERS[:2] + OPENERS[-1:])
+def test_a_saved_program_spares_the_result_that_its_model_read(run, name, opener):
+    eb.trace(going_on(lambda: opener(name)["salt"][:]), K).save("model.program")
+    assert_spared(eb.forward("model.program", K, **run), name)
+
+
+def test_a_file_is_known_by_its_url(run, tmp_path):
+    def doubled(comm, inputs):
+        eb.record("salt", 2 * inputs["salt"][...])
+
+    assert_spared(eb.forward(doubled, f"file://{tmp_path}/start.nc", **run), "start.nc")

@@ -619,3 +619,24 @@ def test_nor_a_gauges_reading(kind):
     salt = np.array([0, -9.99e-29, -1e-28], kind)
     levels = eb.read_gauges(pandas.DataFrame({"time (s)": [0, 60, 120], "salt": salt}))
     assert levels.salt.tolist() == salt[::2].astype(float).tolist()
+
+
+@pytest.mark.parametrize("good", [[1], {"PROFILE_PSAL_QC": [1]}])
+def test_a_flag_with_a_part_of_a_quantitys_name_is_not_about_all(good):
+    points = table(salt=None, PSAL_CORRECTED=SALT, POTM_CORRECTED=DOWN, PROFILE_PSAL_QC=[1, 4, 1])
+    with pytest.raises(eb.InputError, match="unclear what `PROFILE_PSAL_QC` is about"):
+        read(points, "observed_POTM_CORRECTED", good=good)
+
+
+def test_a_flag_with_an_unknown_subject_is_asked_about():
+    with pytest.raises(eb.InputError, match="unclear what `sal_qc` is about"):
+        read(table(heat=DOWN, sal_qc=[1, 4, 1]), "observed_heat", good=[1])
+    for name, good in ("l2p_flags", {"l2p_flags": [1]}), ("qc", [1]), ("POSITION_QC", [1]):
+        assert read(table(heat=DOWN, **{name: [1, 4, 1]}), "observed_heat", good=good) == [5, 25]
+
+
+def test_and_so_is_one_on_an_axis_as_long_as_the_points():
+    with pytest.raises(eb.InputError, match="unclear whether `POSITION_QC` is about these"):
+        read(cast().assign(POSITION_QC=("POSITION", [4, 1, 1])), "observed_salt", good=[1])
+    beside = cast().assign(volts=("m", [1.0, 2, 3]), volts_qc=("m", [4, 1, 1]))
+    assert read(beside, "observed_salt") == SALT

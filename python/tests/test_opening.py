@@ -365,3 +365,30 @@ ours = ebbtide.open({str(path)!r}).load()
 """
     ended = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=300)
     assert ended.returncode == 0 and b"excepthook" not in ended.stderr
+
+
+@pytest.mark.parametrize("last_second", [0, 1])
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+def test_bounds_that_do_not_meet_are_a_gap(tmp_path, calendar, last_second):
+    def days(*numbers):
+        for n in numbers:
+            clock = {"units": "seconds since 2000-01-01", "calendar": calendar, "bounds": "ends"}
+            ends = ("time", "nv"), [[86400.0 * n, 86400.0 * (n + 1) - last_second]]
+            time = "time", [86400.0 * (n + 0.5)], clock
+            xr.Dataset({"ends": ends, "k": ("time", [n])}, {"time": time}).to_netcdf(
+                tmp_path / f"{n}.nc"
+            )
+        return [tmp_path / f"{n}.nc" for n in numbers]
+
+    assert eb.open(days(0, 1, 2)).k.values.tolist() == [0, 1, 2]
+    for numbers in (3, 5), (10, 12, 14):
+        with pytest.raises(eb.InputError, match="may be missing along `time`"):
+            eb.open(paths := days(*numbers))
+        assert eb.open(paths, allow_gaps=True).k.values.tolist() == [*numbers]
+
+
+@pytest.mark.parametrize("name", ["sea.cdf", "sea.nc.0001", "sea.npz", "sea.zarr"])
+def test_a_file_is_known_by_its_contents(tmp_path, name):
+    (sea := xr.Dataset({"k": ("n", [1.0, 2])})).to_netcdf(tmp_path / name, engine="netcdf4")
+    sea.to_zarr(tmp_path / "store.nc", consolidated=False)
+    assert eb.open(tmp_path / name).equals(sea) and eb.open(tmp_path / "store.nc").equals(sea)

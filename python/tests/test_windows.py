@@ -153,3 +153,32 @@ def test_a_window_that_has_no_room_or_a_wrong_start_is_refused(count):
             count(roomy(hours, 6), 6)
     start = DAY + pandas.Timedelta(hours=6)
     assert count(eb.with_observations(roomy([2], 6), "swath", table([7]), start=start), 6) == 1
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_run_has_one_start(forward, tmp_path, kind):
+    rows = table([1, 2, 7])
+    later = eb.with_observations(
+        window(0, **{kind: rows}), "floats", rows, start=DAY + pandas.Timedelta(hours=6)
+    )
+
+    def model(comm, inputs):
+        grid, run = eb.Grid(comm, (4, 4)), {"dt": 3600, "steps": 6}
+        eb.Observations(grid, inputs, "floats", **run)
+        eb.Readings(grid, inputs, **run) if kind == "gauges" else eb.Observations(
+            grid, inputs, kind, **run
+        )
+
+    np.savez(tmp_path / "later.npz", **later)
+    for inputs in later, tmp_path / "later.npz":
+        with pytest.raises(eb.InputError, match=r"one `start`, .*T06:00:00 UTC for `floats`"):
+            eb.trace(model, inputs)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_inputs_that_a_model_does_not_read_may_come_and_go(forward, kind):
+    inputs = window(0, **{kind: table([1, 2])})
+    if kind == "points":
+        inputs = eb.with_observations(SEA, kind, table([1, 2]), start=DAY, most=4)
+    traced = eb.trace(lambda comm, given: counting(6)(comm, given), inputs)
+    assert forward(traced, inputs | {"crs": 0}, interpret=True).misfit == 2

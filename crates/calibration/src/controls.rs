@@ -29,6 +29,9 @@ pub struct Settings {
     pub prior_sigma: Option<Vector>,
     /// In cells: one length, or one for each axis.
     pub smoothing: Vec<f64>,
+    /// The axes whose ends are neighbours.
+    #[serde(default)]
+    pub periodic: Vec<usize>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -140,8 +143,9 @@ pub struct Departure {
     pub on_bounds: usize,
 }
 
-/// Those that have been worked out, by their field's shape, free cells, wet cells and lengths.
-type Gains = Vec<((Vec<usize>, Vec<bool>, Vec<bool>, Vector), Vector)>;
+/// Those that have been worked out, by their field's shape, free cells, wet cells, lengths and periodic
+/// axes.
+type Gains = Vec<((Vec<usize>, Vec<bool>, Vec<bool>, Vector, Vec<usize>), Vector)>;
 
 impl Control {
     pub fn new(settings: Settings) -> Result<Self, Invalid> {
@@ -159,15 +163,17 @@ impl Control {
         }
         let [lower, start, upper] = settings.bounded()?;
         settings.check_sizes()?;
-        let (lengths, Settings { shape, free, wet, .. }) = (settings.lengths()?, &settings);
-        let smoother = Smoother::new(shape, free, wet, &lengths);
+        let (lengths, Settings { shape, free, wet, periodic, .. }) =
+            (settings.lengths()?, &settings);
+        let smoother = Smoother::new(shape, free, wet, &lengths, periodic);
         let mut gain = vec![1.0; count];
         if !smoother.is_identity() {
-            let map = (shape.clone(), free.clone(), wet.clone(), lengths.clone());
+            let map = (shape.clone(), free.clone(), wet.clone(), lengths.clone(), periodic.clone());
             if let Some((_, known)) = gains.iter().find(|(other, _)| *other == map) {
                 gain.clone_from(known);
             } else {
-                let variance = Probing::spaced(shape, free, &lengths).smoothed(&smoother, heed)?;
+                let variance =
+                    Probing::spaced(shape, free, &lengths, periodic).smoothed(&smoother, heed)?;
                 gain = each(count, |i| 1.0 / variance[i].sqrt());
                 gains.push((map, gain.clone()));
             }

@@ -58,6 +58,9 @@ pub struct Posterior {
 }
 
 impl Posterior {
+    /// Bounds that are so many standard deviations off narrow an error bar by under 5%.
+    pub const FAR: f64 = 2.5;
+
     /// `multiply` gives the product of `G` with each of several changes of the values. It is asked for
     /// a little over twice as many as there are `modes`.
     pub fn new<E: From<NeedsAllModes>>(
@@ -134,6 +137,16 @@ impl Posterior {
         let plain = modes::all(size, |i, j| matrix[i][j], heed)?;
         let eigenvalues = plain.iter().map(|mode| mode.value.max(0.0)).collect();
         Ok(Self { controls, eigenvalues, first_left_out: 0.0, directions, spreads, unbounded })
+    }
+
+    /// How many of the best `values` have a bound so near that it would narrow their error bars.
+    pub fn near_bounds(&self, values: &[f64]) -> usize {
+        let cells = self.controls.each.iter().flat_map(|c| c.lower.iter().zip(&c.upper));
+        let room = Vec::from_iter(cells.zip(values).map(|((low, up), x)| (x - low).min(up - x)));
+        if room.iter().all(|x| x.is_infinite()) {
+            return 0;
+        }
+        room.iter().zip(self.std()).filter(|&(&room, std)| room < Self::FAR * std).count()
     }
 
     /// If not, the error bars are wider than they need be.

@@ -25,10 +25,18 @@ pub struct Smoother {
 
 impl Smoother {
     /// `lengths` is the kernel's standard deviation along each axis, in cells. Free cells that are
-    /// not `wet` are joined only to each other.
-    pub fn new(shape: &[usize], free: &[bool], wet: &[bool], lengths: &[f64]) -> Self {
+    /// not `wet` are joined only to each other. The two ends of a `periodic` axis are neighbours.
+    pub fn new(
+        shape: &[usize],
+        free: &[bool],
+        wet: &[bool],
+        lengths: &[f64],
+        periodic: &[usize],
+    ) -> Self {
         let smoothed = (0..shape.len()).filter(|&axis| lengths[axis] > 0.0);
-        let axes = smoothed.map(|axis| Lines::new(shape, axis, lengths[axis], free, wet));
+        let axes = smoothed.map(|axis| {
+            Lines::new(shape, axis, lengths[axis], periodic.contains(&axis), free, wet)
+        });
         let cells = free.iter().filter(|&&is_free| is_free).count();
         Self { axes: axes.filter(|lines| lines.runs().any(|run| run.len() > 1)).collect(), cells }
     }
@@ -73,10 +81,18 @@ struct Lines {
     edges: Vec<usize>,
     length: f64,
     extent: usize,
+    is_periodic: bool,
 }
 
 impl Lines {
-    fn new(shape: &[usize], axis: usize, length: f64, free: &[bool], wet: &[bool]) -> Self {
+    fn new(
+        shape: &[usize],
+        axis: usize,
+        length: f64,
+        is_periodic: bool,
+        free: &[bool],
+        wet: &[bool],
+    ) -> Self {
         let mut count = 0;
         let counts = Vec::from_iter(free.iter().map(|&is_free| {
             count += usize::from(is_free);
@@ -86,15 +102,22 @@ impl Lines {
         let (mut order, mut edges) = (Vec::with_capacity(count), Vec::new());
         for line in 0..free.len() / extent {
             let first = line / stride * stride * extent + line % stride;
-            for at in (first..).step_by(stride).take(extent).filter(|&at| free[at]) {
-                if at == first || !free[at - stride] || wet[at - stride] != wet[at] {
+            let at = |k: usize| first + k % extent * stride;
+            let begins_a_run = |k: usize| {
+                let before = at(k + extent - 1);
+                !free[before] || wet[before] != wet[at(k)]
+            };
+            // A line that wraps is walked from a coast, if it has one.
+            let start = (0..extent).find(|&k| !is_periodic || begins_a_run(k)).unwrap_or(0);
+            for k in (start..start + extent).filter(|&k| free[at(k)]) {
+                if k == start || begins_a_run(k) {
                     edges.push(order.len());
                 }
-                order.push(counts[at] - 1);
+                order.push(counts[at(k)] - 1);
             }
         }
         edges.push(order.len());
-        Self { order, edges, length, extent }
+        Self { order, edges, length, extent, is_periodic }
     }
 
     fn runs(&self) -> impl Iterator<Item = &[usize]> {
@@ -166,6 +189,9 @@ struct Factors {
     /// A run's last pivot. The others are greater by the coupling. In this form nothing cancels.
     pivots: Vector,
     inverses: Vector,
+    /// For a run that goes right round a periodic axis: what the link between its ends takes from each
+    /// cell, for each unit by which the first would exceed the last. This is Sherman and Morrison's formula.
+    closing: Vector,
 }
 
 impl Factors {
@@ -174,7 +200,16 @@ impl Factors {
         let next = |last: &f64| Some(1.0 + last * (coupling / (coupling + last)));
         let pivots = Vec::from_iter(std::iter::successors(Some(1.0), next).take(lines.extent));
         let inverses = each(lines.extent, |k| 1.0 / (coupling + pivots[k]));
-        Self { coupling, pivots, inverses }
+        let mut factors = Self { coupling, pivots, inverses, closing: Vec::new() };
+        if let (true, n @ 2..) = (lines.is_periodic, lines.extent) {
+            let mut ends = vec![[0.0]; n];
+            (ends[0], ends[n - 1]) = ([1.0], [-1.0]);
+            factors.solve(&mut ends, [n]);
+            // It is odd about the middle, but for its rounding.
+            let odd = each(n, |k| coupling * (ends[k][0] - ends[n - 1 - k][0]) / 2.0);
+            factors.closing = each(n, |k| odd[k] / (1.0 + 2.0 * odd[0]));
+        }
+        factors
     }
 
     /// Solves several runs abreast, of which the longest fills the line.
@@ -196,6 +231,14 @@ impl Factors {
                     from_fn(|lane| if lengths[lane] == k + 1 { last(lane) } else { latest[lane] });
             }
             *cell = latest;
+        }
+        if line.len() == self.closing.len() {
+            let (first, last, n) = (line[0], line[line.len() - 1], line.len());
+            let steps: [f64; N] =
+                from_fn(|lane| if lengths[lane] == n { first[lane] - last[lane] } else { 0.0 });
+            for (cell, part) in line.iter_mut().zip(&self.closing) {
+                *cell = from_fn(|lane| cell[lane] - part * steps[lane]);
+            }
         }
     }
 }

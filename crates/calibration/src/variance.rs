@@ -25,19 +25,33 @@ impl Probing {
     }
 
     /// For smoothing over these lengths. Cells that are far apart have hardly any cross terms.
-    pub fn spaced(shape: &[usize], free: &[bool], lengths: &[f64]) -> Self {
+    pub fn spaced(shape: &[usize], free: &[bool], lengths: &[f64], periodic: &[usize]) -> Self {
         let places = || (0..free.len()).filter(|&at| free[at]);
         let apart = |axis: usize, times: f64| match lengths[axis] {
             0.0 => 1,
             length => shape[axis].min((times * length) as usize + 2),
         };
-        let gaps = [6.0, 5.0, 4.0, 3.0].map(|times| each(shape.len(), |axis| apart(axis, times)));
+        // A periodic axis has a whole number of stretches, or a short one would lie at its seam.
+        let gap = |axis: usize, times: f64| match periodic.contains(&axis) {
+            true => shape[axis].div_ceil(shape[axis] / apart(axis, times)),
+            false => apart(axis, times),
+        };
+        let gaps = [6.0, 5.0, 4.0, 3.0].map(|times| each(shape.len(), |axis| gap(axis, times)));
         let gaps = gaps.into_iter().find(|gaps| gaps.iter().product::<usize>() <= PROBES);
         let size = places().count();
         let Some(gaps) = gaps.filter(|_| size > PROBES) else { return Self::scattered(size) };
         Self::of(places().map(|at| {
-            let axes = shape.iter().zip(&gaps).rev();
-            axes.fold((at, 0), |(at, probe), (n, gap)| (at / n, probe * gap + at % n % gap)).1
+            let within = |axis: usize, cell: usize| {
+                let (n, stretches) = (shape[axis], shape[axis].div_ceil(gaps[axis]));
+                match periodic.contains(&axis) {
+                    true => cell - (cell * stretches / n * n).div_ceil(stretches),
+                    false => cell % gaps[axis],
+                }
+            };
+            let further = |(at, probe): (usize, usize), axis: usize| {
+                (at / shape[axis], probe * gaps[axis] + within(axis, at % shape[axis]))
+            };
+            (0..shape.len()).rev().fold((at, 0), further).1
         }))
     }
 

@@ -44,6 +44,8 @@ pub type Watch<'a> = &'a mut dyn FnMut(&Status) -> ControlFlow<()>;
 pub struct Client {
     runtime: tokio::runtime::Runtime,
     link: Link,
+    /// Each holds buffers, which a call's many jobs must not multiply.
+    transfers: tokio::sync::Semaphore,
     /// A larger result is fetched to a temporary file, where its large arrays stay.
     pub held_bytes: u64,
 }
@@ -63,7 +65,13 @@ impl Client {
 
     fn new(link: Link) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        Ok(Self { runtime: runtime.at("cannot start the client")?, link, held_bytes: u64::MAX })
+        let transfers = tokio::sync::Semaphore::new(sending::JOBS_SENT_AT_ONCE);
+        Ok(Self {
+            runtime: runtime.at("cannot start the client")?,
+            link,
+            transfers,
+            held_bytes: u64::MAX,
+        })
     }
 
     /// Submits a job, or attaches to it, and waits for its result. If the wait ends early, the job

@@ -13,9 +13,12 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
+use tokio::sync::SemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
 const MOST_POSTS: usize = 3;
+/// Of those with streamed or large inputs.
+pub(crate) const JOBS_SENT_AT_ONCE: usize = 2;
 const UPLOADS_AT_ONCE: usize = 4;
 /// Enough to keep the link busy while the next slab is read.
 const PARTS_AT_ONCE: usize = 6;
@@ -25,6 +28,11 @@ const UNWATCHED: Duration = Duration::from_secs(1);
 impl Client {
     /// An upload's holders may die before its job is taken, and then it is sent again.
     pub(crate) fn post(&self, job: &EncodedJob, follow: bool, watch: Watch) -> Result<Status> {
+        let is_bulky = |it: &Content| {
+            matches!(it.body, Body::Streamed(..)) || it.hashed.digest.upload.is_large()
+        };
+        let _turn =
+            job.contents.values().any(is_bulky).then(|| self.turn(job, watch)).transpose()?;
         for _ in 1..MOST_POSTS {
             match self.post_once(job, follow, watch) {
                 Err(Error::Lost(_)) => {}
@@ -32,6 +40,19 @@ impl Client {
             }
         }
         self.post_once(job, follow, watch)
+    }
+
+    fn turn(&self, job: &EncodedJob, watch: Watch) -> Result<SemaphorePermit<'_>> {
+        loop {
+            let turn = async { tokio::time::timeout(UNWATCHED, self.transfers.acquire()).await };
+            if let Ok(turn) = self.runtime.block_on(turn) {
+                return Ok(turn.expect("it is never closed"));
+            }
+            let note = "waiting for other jobs to be sent".into();
+            if watch(&Status::unsent(&job.spec, note)).is_break() {
+                return Err(Error::CANCELLED);
+            }
+        }
     }
 
     fn post_once(&self, job: &EncodedJob, follow: bool, watch: Watch) -> Result<Status> {

@@ -121,6 +121,14 @@ impl Client {
         Ok(self.0.machines()?)
     }
 
+    /// The builds that a job may get now. There is one, unless the machines differ and none of them has
+    /// the cluster's. Gradients that are kept apart from the cluster hold only for these.
+    pub fn builds(&self) -> Result<BTreeSet<u32>> {
+        let up = Vec::from_iter(self.machines()?.into_iter().filter(|it| it.up));
+        let usual = up.iter().find_map(|it| it.cluster_build.filter(|id| it.builds.contains(id)));
+        Ok(up.iter().filter_map(|it| usual.or(it.builds.first().copied())).collect())
+    }
+
     /// What each user has and may have: all of them for the operator, and otherwise oneself.
     pub fn users(&self) -> Result<crate::Users> {
         Ok(self.0.users()?)

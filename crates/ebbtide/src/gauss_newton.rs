@@ -1,6 +1,6 @@
 //! The Gauss-Newton matrix of the cells that a calibration may change.
 
-use crate::side_by_side::side_by_side;
+use crate::side_by_side::{in_member, side_by_side};
 use crate::{Client, Error, Linearization, Product, Result, Tensor, Tensors, Watch};
 use ebbtide_calibration::vector::add_up;
 use ebbtide_calibration::{Controls, Heed, NeedsAllModes, Posterior};
@@ -15,6 +15,7 @@ pub struct GaussNewton {
     compared: Vec<Linearization>,
     uncompared: Vec<Linearization>,
     cells: Cells,
+    values: Vec<f64>,
 }
 
 /// With the event that each input is the own of, unless all share it.
@@ -45,7 +46,7 @@ impl GaussNewton {
             .map(|(number, model)| model.at(cells.unpack(number, model, values, |kept| kept)?));
         let compared: Vec<_> = moved.collect::<Result<_>>()?;
         let uncompared = compared.iter().map(Linearization::uncompared).collect::<Result<_>>()?;
-        Ok(Self { compared, uncompared, cells })
+        Ok(Self { compared, uncompared, cells, values: values.into() })
     }
 
     /// It is not compared with other ranks, since it only steers a search.
@@ -53,7 +54,8 @@ impl GaussNewton {
         Ok(self.products(&self.uncompared, client, &[direction.to_vec()], watch)?.remove(0))
     }
 
-    /// Its products run side by side. If the model is not proved, the first is compared.
+    /// Its products run side by side. If the model is not proved, the first is compared. It is refused
+    /// if a bound is near enough to narrow an error bar.
     pub fn posterior(
         &self,
         client: &Client,
@@ -61,10 +63,19 @@ impl GaussNewton {
         modes: usize,
         watch: Watch,
     ) -> Result<Posterior> {
-        self.posterior_heeding(client, controls, modes, watch, &mut || Ok(()))
+        let found = self.posterior_heeding(client, controls, modes, watch, &mut || Ok(()))?;
+        match found.near_bounds(&self.values) {
+            0 => Ok(found),
+            count => Err(Error::Input(format!(
+                "{count} of the values lie within {} standard deviations of their bounds, so their \
+                 error bars are not a Gaussian's. Controls without bounds give wider ones",
+                Posterior::FAR
+            ))),
+        }
     }
 
-    /// The same, for a caller that may not want to wait for the eigenvalues of many cells.
+    /// The same, for a caller that may not want to wait for the eigenvalues of many cells. It leaves
+    /// [`Posterior::near_bounds`] to that caller.
     pub fn posterior_heeding(
         &self,
         client: &Client,
@@ -120,30 +131,14 @@ impl GaussNewton {
         if events.is_empty() {
             return Err(Error::Input("there are no events".into()));
         }
-        let each = side_by_side(events.iter().enumerate(), watch, |(number, model), watch| {
-            self.of_one(number, model, client, directions, watch)
+        let count = events.len();
+        let each = side_by_side(directions.len() * count, watch, |job, watch| {
+            let (number, model) = (job % count, &events[job % count]);
+            let vector = self.cells.unpack(number, model, &directions[job / count], |_| 0.0)?;
+            let outcome = model.multiply(client, &Product::GaussNewton, vector, watch);
+            Ok(self.cells.pack(number, &outcome.map_err(in_member(number, count))?.gradient))
         })?;
-        let sum = |way: usize| add_up(&Vec::from_iter(each.iter().map(|products| &products[way])));
-        Ok((0..directions.len()).map(sum).collect())
-    }
-
-    fn of_one(
-        &self,
-        number: usize,
-        model: &Linearization,
-        client: &Client,
-        directions: &[Vec<f64>],
-        watch: Watch,
-    ) -> Result<Vec<Vec<f64>>> {
-        let vectors =
-            directions.iter().map(|direction| self.cells.unpack(number, model, direction, |_| 0.0));
-        let outcomes = model.multiply_all(
-            client,
-            &Product::GaussNewton,
-            vectors.collect::<Result<_>>()?,
-            watch,
-        )?;
-        Ok(outcomes.iter().map(|outcome| self.cells.pack(number, &outcome.gradient)).collect())
+        Ok(each.chunks(count).map(add_up).collect())
     }
 }
 

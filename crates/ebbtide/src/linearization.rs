@@ -121,7 +121,9 @@ impl Linearization {
         vectors: Vec<Tensors>,
         watch: Watch,
     ) -> Result<Vec<Outcome>> {
-        side_by_side(vectors, watch, |vector, watch| self.multiply(client, product, vector, watch))
+        side_by_side(vectors.len(), watch, |number, watch| {
+            self.multiply(client, product, vectors[number].clone(), watch)
+        })
     }
 
     fn residuals(&self) -> Result<&Option<(Box<Self>, Names)>> {

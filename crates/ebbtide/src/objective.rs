@@ -1,6 +1,6 @@
 //! Many gradients of one problem, as an optimiser asks for them.
 
-use crate::side_by_side::side_by_side;
+use crate::side_by_side::{in_member, side_by_side};
 use crate::{Client, Error, Options, Outcome, Problem, Program, Result, Tensor, Watch};
 use ebbtide_client::{Given, Memo, Traffic};
 use ebbtide_ir::{Block, RankProgram, Reference, WholeGrid};
@@ -158,7 +158,9 @@ impl Objective {
 
     /// The gradients of several, from jobs that run side by side.
     pub fn evaluate_all(all: &[&Self], client: &Client, watch: Watch) -> Result<Vec<Outcome>> {
-        side_by_side(all, watch, |objective, watch| client.evaluate(objective, watch))
+        side_by_side(all.len(), watch, |number, watch| {
+            client.evaluate(all[number], watch).map_err(in_member(number, all.len()))
+        })
     }
 
     pub fn traffic(&self) -> Traffic {

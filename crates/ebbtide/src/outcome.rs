@@ -244,6 +244,7 @@ impl Outcome {
     pub fn save_npz(&self, path: &Path, inputs: Option<&Path>) -> Result<()> {
         let (names, _): (Vec<_>, Vec<_>) = self.arrays().unzip();
         Output::Result.check_place_of(path, Some(&names))?;
+        crate::files::check_unread(path, &self.origin.notes)?;
         write_whole(path, |file| self.write_npz(file, inputs))
     }
 

@@ -101,6 +101,15 @@ impl From<&Status> for Progress {
     }
 }
 
+impl Progress {
+    /// Of a job that has yet to get a place in the queue, and so an id.
+    pub(crate) fn unqueued(why: String) -> Self {
+        let times = Times { submitted: ebbtide_runtime::wall_clock(), started: None, ended: None };
+        let nobody = ebbtide_protocol::Upload::of(&[]).hash.into();
+        Self { note: Some(why), ..Self::from(&Status::new(nobody, Stage::Queued, 0, times)) }
+    }
+}
+
 /// Measures a job's pace from when it was first seen running, since a resumed job starts part done.
 #[derive(Default)]
 pub(crate) struct Pace {

@@ -119,6 +119,8 @@ async fn read(form: &mut Multipart, spool: &Spool<'_>) -> Result<([Unnamed; 2], 
     let mut options = Vec::<OsString>::new();
     while let Some(field) = form.next_field().await.map_err(unreadable)? {
         match field.name() {
+            Some(name @ "program") if program.is_some() => return Err(repeated(name)),
+            Some(name @ "inputs") if inputs.is_some() => return Err(repeated(name)),
             Some("program") => program = Some(spool.keep(field).await?),
             Some("inputs") => {
                 file_name = Names::fitted(None, field.file_name()).inputs;
@@ -136,6 +138,13 @@ async fn read(form: &mut Multipart, spool: &Spool<'_>) -> Result<([Unnamed; 2], 
         (Some(program), Some(inputs)) => Ok(([program, inputs], options)),
         _ => Err(Error::Rejected("the form needs the files `program` and `inputs`".into())),
     }
+}
+
+fn repeated(field: &str) -> Error {
+    Error::Rejected(format!(
+        "the form has `{field}` twice, but is for one job: send a form for each member, and add up \
+         their results"
+    ))
 }
 
 impl Spool<'_> {

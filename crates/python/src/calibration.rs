@@ -33,6 +33,7 @@ pub fn settings(given: &Bound<PyDict>) -> PyResult<calibration::Settings> {
         prior_mean: vector(given, "prior_mean")?,
         prior_sigma: vector(given, "prior_sigma")?,
         smoothing: vector(given, "smoothing")?.unwrap_or_default(),
+        periodic: given.get_item("periodic")?.extract()?,
     })
 }
 

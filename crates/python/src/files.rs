@@ -56,3 +56,23 @@ pub fn write_npz(
 pub fn name_axes(variable: &str, axes: Vec<Option<String>>, variables: Vec<String>) -> Vec<String> {
     files::name_axes(variable, axes, &variables)
 }
+
+/// What a result's `input_checksums` has for an array, which is given in parts.
+#[pyclass]
+pub struct Checksum(blake3::Hasher);
+
+#[pymethods]
+impl Checksum {
+    #[new]
+    fn new() -> Self {
+        Self(blake3::Hasher::new())
+    }
+
+    fn add(&mut self, little_endian_doubles: &[u8]) {
+        self.0.update(little_endian_doubles);
+    }
+
+    fn __str__(&self) -> String {
+        self.0.finalize().to_string()
+    }
+}

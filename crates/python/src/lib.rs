@@ -51,7 +51,7 @@ mod _native {
     #[pymodule_export]
     use crate::errors::{printable, printable_line};
     #[pymodule_export]
-    use crate::files::{name_axes, replace_whole, write_npz};
+    use crate::files::{Checksum, name_axes, replace_whole, write_npz};
     #[pymodule_export]
     use crate::fortran::FortranSource;
     #[pymodule_export]

@@ -263,6 +263,10 @@ impl Client {
         Ok(Self::new(client.map_err(from_job)?, held_bytes))
     }
 
+    fn builds(&self, py: Python) -> PyResult<Vec<u32>> {
+        py.detach(|| self.0.builds()).map(Vec::from_iter).map_err(from_job)
+    }
+
     fn gradient(
         &self,
         py: Python,

@@ -8,6 +8,7 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.calibration.logbook import Entry, Logbook
+from ebbtide.calibration.names import of_all
 from ebbtide.calibration.objective import Objective
 from ebbtide.calibration.result import Stats
 from ebbtide.errors import RunError
@@ -17,12 +18,19 @@ from ebbtide.run import Options
 BUDGET = "memory", "disk", "max_recompute", "machines", "ranks_per_process", "checkpoint_interval"
 
 
+class UpgradedError(Exception):
+    """The cluster has another build than the search began with."""
+
+
 class Answers:
+    """All are from one build of the engine, which is the cluster's and need not be the client's."""
+
     def __init__(
         self, objective: Objective, logbook: Logbook, stats: Stats, options: Options
     ) -> None:
         self._objective, self._logbook, self._stats = objective, logbook, stats
         self._budget = json.dumps({name: str(options.get(name)) for name in BUDGET})
+        self._builds = objective._cluster._client.builds()
         #: Of each answer so far, as JSON.
         self.provenances: list[str] = []
         #: The latest Gauss-Newton matrix, after the values that it is at.
@@ -50,11 +58,18 @@ class Answers:
             self._matrix = values, objective._gauss_newton(values, is_in_series=True)
         self._stats.products += 1
         try:
-            return self._matrix[1].multiply(
+            product = self._matrix[1].multiply(
                 objective._cluster._client, direction, objective._watcher
             )
         except RunError:
-            return None
+            product = None
+        self._require_same_build()
+        return product
+
+    def _require_same_build(self) -> None:
+        """After a job. If the build is the same before and after it, it is that job's."""
+        if self._objective._cluster._client.builds() != self._builds:
+            raise UpgradedError
 
     def _recall_or_compute(self, question: Any) -> Entry:
         objective, stats = self._objective, self._stats
@@ -63,13 +78,14 @@ class Answers:
             objective._native.compare_within(*question.tolerances)
         else:
             objective._native.set_compared(False)
-        fingerprint = objective._native.fingerprint()
+        fingerprint = "-".join(map(str, [objective._native.fingerprint(), *self._builds]))
         entry = self._logbook.find(fingerprint)
         if entry is None or (entry.failure and entry.provenance != self._budget):
             try:
                 # The search steps round any failure but that of its start.
                 answer = objective._evaluate(explains=not self.provenances)
-                entry = Entry(*answer, objective._outcome.provenance(None))
+                made_by = [json.loads(x.provenance(None)) for x in objective._outcomes]
+                entry = Entry(*answer, json.dumps(of_all(made_by)))
             except RunError as error:
                 entry = Entry(math.nan, np.empty(0), self._budget, str(error))
                 if question.tolerances:  # The user may see this one, so its lines must be current.
@@ -80,6 +96,7 @@ class Answers:
                 jobs = [job for job in jobs if not job["reused"]]
                 stats.computed += bool(jobs)
                 stats.sweeps_s += sum(job["forward_s"] + job["reverse_s"] for job in jobs)
+            self._require_same_build()
             self._logbook.keep(fingerprint, entry)
         stats.gradients += 1
         stats.failed += bool(entry.failure)

@@ -11,7 +11,7 @@ from ebbtide.calibration.detached import submit_calibration
 from ebbtide.calibration.result import Calibration
 from ebbtide.calibration.settings import OTHERS
 from ebbtide.errors import InputError
-from ebbtide.files.remote import is_url
+from ebbtide.files.sources import is_url
 from ebbtide.run import gradient
 
 
@@ -43,17 +43,20 @@ def calibrate(keywords: str, as_inputs: Callable[[str], Any]) -> bytes:
     """Gives the summary and the figures."""
     given = _read(keywords, as_inputs)
     out, modes = given.pop("out", None), given.pop("modes", None)
+    ignore_bounds = given.pop("ignore_bounds")
     if out is None:
         job = submit_calibration(**given)
         return json.dumps([job.id, {"job": job.id}]).encode()
-    return save_and_report(search.calibrate(**given), out, modes)
+    return save_and_report(search.calibrate(**given), out, modes, ignore_bounds)
 
 
-def save_and_report(best: Calibration, out: str, modes: int | None = None) -> bytes:
+def save_and_report(
+    best: Calibration, out: str, modes: int | None = None, ignore_bounds: bool = False
+) -> bytes:
     best.save(out)
     summary, figures = repr(best), best._figures()
     if modes:
-        posterior = best.posterior(modes)
+        posterior = best.posterior(modes, ignore_bounds=ignore_bounds)
         posterior.save(out)
         summary += f"\n{posterior!r}"
         figures["has_enough_modes"] = posterior.has_enough_modes

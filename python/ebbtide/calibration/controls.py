@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide import _native
-from ebbtide.calibration.events import Home
+from ebbtide.calibration.events import Events, Home
 from ebbtide.calibration.objective import Vector
 from ebbtide.calibration.settings import Setting, for_each, spread
 from ebbtide.errors import InputError
@@ -28,10 +28,11 @@ class Controls:
         free: Mapping[str, NDArray[np.bool_]],
         wet: Mapping[str, Any] | None = None,
         homes: Mapping[str, Home] | None = None,
+        events: Events | None = None,
         **settings: Setting,
     ) -> None:
         self._homes = homes or {name: Home(dataset, name) for name in free}
-        self._free, self._wet = free, wet
+        self._free, self._wet, self._events = free, wet, events
         inputs = {name: home.input for name, home in self._homes.items()}
         given = {key: for_each(key, setting, inputs) for key, setting in settings.items()}
         self._given = given
@@ -40,8 +41,10 @@ class Controls:
             hashlib.sha256(b"" if vector is None else vector).digest()
             for vectors in each
             for key, vector in vectors.items()
-            if key not in ("name", "shape")
+            if key not in ("name", "shape", "periodic")
         )
+        # A logbook's gradients are bare vectors, so its name must say what lies where in them.
+        self.digest += repr([(x["name"], x["shape"], x["periodic"]) for x in each]).encode()
         try:
             self.native = _native.Controls(each)
         except InputError as error:
@@ -58,6 +61,18 @@ class Controls:
             self._vectors(name, {key: each[name] for key, each in self._given.items()})
             for name in self._free
         ]
+
+    def bounds(self) -> tuple[Vector, Vector] | None:
+        """The lower and the upper, if any are given."""
+        if all(x is None for x in self._given.get("bounds", {}).values()):
+            return None
+        each = self.each()
+
+        def side(key: str, none: float) -> Vector:
+            parts = [np.full(x["start"].size, none if x[key] is None else x[key]) for x in each]
+            return np.concatenate(parts)
+
+        return side("lower", -np.inf), side("upper", np.inf)
 
     def _as_stored(self, cell: re.Match[str]) -> str:
         """The search names a cell in the model's layout."""
@@ -82,7 +97,14 @@ class Controls:
             ) from error
         if (label := home.label) and smoothing.size == free.ndim:
             smoothing = smoothing[[label.dims.index(dim) for dim in label.order]]
+        events = self._events if smoothing.any() else None
+        if events and smoothing[-1] and events.is_on_a_mesh(name):
+            raise InputError(
+                f"`{name}` lies on a mesh, where `smoothing` would join cells by their numbers and "
+                "not by their places: give its last axis a length of 0, and smooth it in the model"
+            )
         return {
+            "periodic": events.periodic(name) if events else [],
             "free": free.ravel(),
             "start": home.start[free].astype(float),
             "lower": cells("bounds", bounds[0]),

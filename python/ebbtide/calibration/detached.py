@@ -52,6 +52,7 @@ def submit_calibration(
             objective._free,
             objective._wet,
             objective._homes,
+            objective._native,
             bounds=bounds,
             scale=scale,
             prior_mean=prior_mean,
@@ -67,5 +68,6 @@ def submit_calibration(
         )
     submitted = Job(id, cluster=cluster, dir=dir)
     submitted._inputs = objective._dataset.outline()._replace(sources=native.sources())
+    submitted._paths = [x.path for x in native.datasets]
     submitted._problem = objective, controls
     return submitted

@@ -2,12 +2,13 @@
 
 import hashlib
 import os
+from collections import ChainMap
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from ebbtide.calibration.events import Events
-from ebbtide.calibration.names import apart
+from ebbtide.calibration.names import apart, of_all
 from ebbtide.errors import RunError
 from ebbtide.files import save_result
 from ebbtide.results import Result, as_dataset, as_gradient
@@ -35,13 +36,10 @@ class Ensemble(Summarised):
             digest.update(np.ascontiguousarray(x).data)
         #: SHA-256 of the misfit and the gradients.
         self.checksum = digest.hexdigest()
-        each = [member.provenance for member in self.members]
         #: The members' own, with a line for each wherever they differ.
-        self.provenance = {
-            key: x if all(other.get(key) == x for other in each) else _lines(each, key)
-            for key, x in each[0].items()
-        } | {"checksum": self.checksum}
+        self.provenance = of_all([x.provenance for x in self.members]) | {"checksum": self.checksum}
         self._sources = events.sources()
+        self._notes = ChainMap(*(outcome.notes for outcome in outcomes))
 
     def __repr__(self) -> str:
         misfits = ", ".join(f"{member.misfit:.8g}" for member in self.members)
@@ -60,13 +58,7 @@ class Ensemble(Summarised):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        save_result(self.to_dataset(), path, self._sources)
-
-
-def _lines(each: list[dict[str, Any]], key: str) -> str:
-    return "\n".join(
-        f"{number}: {line}" for number, x in enumerate(each) for line in str(x.get(key)).split("\n")
-    )
+        save_result(self.to_dataset(), path, self._sources, self._notes)
 
 
 def run_members(

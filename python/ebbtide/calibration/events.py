@@ -3,6 +3,8 @@ except those that each has as its own."""
 
 import copy
 import hashlib
+import operator
+from collections import ChainMap
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import reduce
@@ -13,13 +15,18 @@ from numpy.typing import NDArray
 
 from ebbtide import _native
 from ebbtide.errors import Error, InputError
-from ebbtide.files import Dataset, Source
+from ebbtide.files import Dataset, Source, save_result
 from ebbtide.files.dataset import as_input
 from ebbtide.files.grids import same_cells
 from ebbtide.files.labels import Label
+from ebbtide.files.reading import is_npz
 from ebbtide.files.roles import is_geographic
+from ebbtide.files.series import check_indexes
+from ebbtide.files.units import same_units
 from ebbtide.program import Model, TracedModel, traced
-from ebbtide.run import Options, parse, problem
+from ebbtide.run import Options, Place, parse, problem
+from ebbtide.tracing import lying
+from ebbtide.tracing.looks import has_looked_at_units
 
 #: The inputs of one event, or a list of them.
 Sources = Source | Sequence[Source]
@@ -70,6 +77,8 @@ class Events:
         self.programs: list[TracedModel] = []
         self.each: list[Any] = []
         self.wrt: list[str] = []
+        #: For each shared input, the first event to state each set of facts about it.
+        self._examples: dict[str, dict[frozenset[str], Dataset]] = {}
         self._model, self._ranks = model, ranks
         self._own = own.split(",") if isinstance(own, str) else [*(own or ())]
         self._options = [parse(options, source) for source in sources]
@@ -81,7 +90,7 @@ class Events:
                 _check_wrt(wrt, self._own, program)
                 dataset.detach(wrt)
                 if number:
-                    self._require_shared(wrt, dataset)
+                    self._require_shared(wrt, dataset, program)
                 self.each.append(_native.Objective(problem(program, dataset, ranks, ()), parsed))
             self.wrt = wrt
             self.datasets.append(dataset)
@@ -97,12 +106,17 @@ class Events:
                     raise InputError(f"`{own_name}` names both an input and an event's `{name}`")
                 self.homes[own_name] = Home(dataset, name, number)
 
-    def _require_shared(self, wrt: list[str], dataset: Dataset) -> None:
+    def _require_shared(self, wrt: list[str], dataset: Dataset, program: TracedModel) -> None:
         first = self.datasets[0]
         if wrt != self.wrt:
             raise InputError("the model has another default for `wrt` than in the first: give one")
         for name in (name for name in wrt if name not in self._own):
-            _require_same_cells(name, first, dataset)
+            # The first event may state nothing, and two later ones still disagree.
+            examples = self._examples.setdefault(name, {_what_is_stated(first, name): first})
+            for example in examples.values():
+                _require_same_cells(name, example, dataset)
+                _require_same_units(name, example, dataset, program)
+            examples.setdefault(_what_is_stated(dataset, name), dataset)
             if not np.array_equal(dataset[name], first[name], equal_nan=True):
                 raise InputError(
                     f"`{name}` is shared, so it must start as in the first event, or be in `own`"
@@ -125,12 +139,32 @@ class Events:
         """The cells of a field that are wet in any event that has it."""
         home = self.homes[name]
         return reduce(
-            np.logical_or, [x.wet(home.start.shape[-2:]) for x in home.among(self.programs)]
+            operator.or_,
+            (
+                lying.wet_cells(x._program.notes, home.input, home.start.shape, x.wet)
+                for x in home.among(self.programs)
+            ),
         )
+
+    def periodic(self, name: str) -> list[int]:
+        """The axes of a field whose ends are neighbours in all the events that have it."""
+        home = self.homes[name]
+        notes = (x._program.notes for x in home.among(self.programs))
+        each = (lying.periodic_axes(x, home.input, home.start.shape) for x in notes)
+        return sorted(reduce(operator.and_, each))
+
+    def is_on_a_mesh(self, name: str) -> bool:
+        home = self.homes[name]
+        notes = (x._program.notes for x in home.among(self.programs))
+        return any(lying.is_on_a_mesh(x, home.start.shape) for x in notes)
 
     def sources(self) -> set[str]:
         """The files that their jobs are known to read."""
         return {path for x in self.datasets for path in x.sources() | x.other_sources}
+
+    def save(self, result: Any, path: Place) -> None:
+        notes = ChainMap(*(program._program.notes for program in self.programs))
+        save_result(result, path, self.sources(), notes, (x.start for x in self.homes.values()))
 
     def set(self, name: str, elements: Any) -> None:
         home = self.homes.get(name, Home(self.datasets[0], name))
@@ -154,6 +188,7 @@ class Events:
 
     def fingerprint(self) -> str:
         joined = "".join(event.fingerprint() for event in self.each)
+        joined += str(sorted({*self._own})) if self.each[1:] and self._own else ""
         return hashlib.sha256(joined.encode()).hexdigest() if self.each[1:] else joined
 
     def traffic(self) -> list[int]:
@@ -182,10 +217,36 @@ def _sum(terms: list[NDArray[np.float64]]) -> NDArray[np.float64]:
     return _native.add_up([x.ravel() for x in terms]).reshape(first.shape) if others else first
 
 
+def _what_is_stated(dataset: Dataset, name: str) -> frozenset[str]:
+    if not (label := dataset.label(name)):
+        is_indexed = not is_npz(dataset.source) and hasattr(dataset.variables[name], "axes")
+        return frozenset(["an index"] * is_indexed + [x for x in dataset.names if _is_place(x)])
+    units = [f"units of {key}" for key, c in label.coords.items() if "units" in c.attrs]
+    return frozenset([*label.dims, *map("at {}".format, label.coords), *units, str(label.units)])
+
+
+def _is_place(name: str) -> bool:
+    return name in ("y", "x") or any(is_geographic(role, name, None) for role in "yx")
+
+
+def _require_same_units(name: str, first: Dataset, other: Dataset, program: TracedModel) -> None:
+    """Events get the same numbers. One that states no unit is taken to have the others', unless the
+    model asks."""
+    ours, theirs = (str(getattr(x.label(name), "units", None) or "") for x in (first, other))
+    matter = (ours and theirs) or has_looked_at_units(program._program.notes, name)
+    if matter and not same_units(ours, theirs):
+        raise InputError(
+            f"`{name}` is shared, but it is in `{theirs or None}` here, and in `{ours or None}` in "
+            "an earlier event: convert it, or put it in `own`"
+        )
+
+
 def _require_same_cells(name: str, first: Dataset, other: Dataset) -> None:
     """Events share an input's elements by position, and uniform values would fit any map."""
     labels = [x.label(name) for x in (first, other)]
     fault = f"`{name}` is not on the first event's map"
+    ours, theirs = (_with_labels(x, name) for x in (first, other))
+    check_indexes(f"this event's `{name}`", theirs, {name: ours}, cell_by_cell=True)
     if all(labels):
         cells = np.arange(other[name].size).reshape(other[name].shape)
         try:
@@ -198,10 +259,15 @@ def _require_same_cells(name: str, first: Dataset, other: Dataset) -> None:
         raise InputError(f"`{name}` must have named axes in all the events, or in none")
     elif first[name].ndim > 1:
         for key in (key for key in first.names if key in other.names):
-            is_place = key in ("y", "x") or any(is_geographic(role, key, None) for role in "yx")
-            fits = is_place and key != name and {*first[key].shape} & {*first[name].shape}
+            fits = _is_place(key) and key != name and {*first[key].shape} & {*first[name].shape}
             if fits and not same_cells(first[key], other[key]):
                 raise InputError(f"{fault}: their `{key}` differ")
+
+
+def _with_labels(dataset: Dataset, name: str) -> Any:
+    if dataset.label(name):
+        return dataset.labelled(name, dataset[name])
+    return None if is_npz(dataset.source) else dataset.variables[name]
 
 
 @contextmanager

@@ -10,7 +10,6 @@ import numpy as np
 from ebbtide.calibration.names import apart, beside, unused
 from ebbtide.calibration.objective import Vector
 from ebbtide.errors import InputError
-from ebbtide.files import save_result
 from ebbtide.results import as_dataset
 from ebbtide.summaries import LABEL_WIDTH, Summarised
 
@@ -20,11 +19,15 @@ if TYPE_CHECKING:
 
     from ebbtide.calibration.result import Calibration
 
+#: Bounds that are so many standard deviations off narrow an error bar by under 5%, as a mode
+#: that is left out may widen it.
+FAR = 2.5
+
 
 class Posterior(Summarised):
-    """A Gaussian round the best inputs, which takes no account of their `bounds`."""
+    """A Gaussian round the best inputs, whose `bounds` are far off, or are ignored."""
 
-    def __init__(self, native: Any, best: "Calibration") -> None:
+    def __init__(self, native: Any, best: "Calibration", ignore_bounds: bool) -> None:
         self._native, self._objective, self._best = native, best._objective, best._values
         self._calibration = best
         #: For each mode, how many times more the readings say of it than the prior does.
@@ -32,13 +35,33 @@ class Posterior(Summarised):
         #: If not, `std` is wider than it need be.
         self.has_enough_modes: bool = native.has_enough_modes()
         self.provenance = best.provenance | {"modes": self._modes()}
+        self._bounds = None if ignore_bounds else best._controls.bounds()
+        if self._bounds:
+            self._require_room(*self._bounds)
+        elif best._controls.bounds():
+            self.provenance["bounds"] = "ignored by the error bars"
         if not self.has_enough_modes:
             warnings.warn(f"`modes` is {self._modes()}", stacklevel=3)
+
+    def _require_room(self, lower: Vector, upper: Vector) -> None:
+        is_near = np.minimum(self._best - lower, upper - self._best) < FAR * self._std
+        for name, cells in self._objective._unpack(is_near, 0.0).items():
+            if count := np.count_nonzero(cells):
+                raise InputError(
+                    f"{count} of the values of `{name}` lie within {FAR} standard deviations of "
+                    "their `bounds`, so their error bars are not a Gaussian's. Leave them out with "
+                    "`mask`, or give `ignore_bounds=True` for the bars that they would have with "
+                    "no bounds, which are wider"
+                )
+
+    @cached_property
+    def _std(self) -> Vector:
+        return np.asarray(self._native.std())
 
     @cached_property
     def std(self) -> "dict[str, xarray.DataArray]":
         """Each cell's standard deviation: zero if it was not free, and infinite if unbounded."""
-        homes, fields = self._objective._homes, self._objective._unpack(self._native.std(), 0.0)
+        homes, fields = self._objective._homes, self._objective._unpack(self._std, 0.0)
         return {
             name: homes[name].labelled(name, np.where(np.isnan(homes[name].start), np.nan, x))
             for name, x in fields.items()
@@ -51,7 +74,10 @@ class Posterior(Summarised):
         if not isinstance(n, int | np.integer) or n < 1:
             raise InputError(f"`n` is {n!r}, but must be an integer, 1 or more")
         noises = np.random.default_rng(seed).standard_normal((n, self._best.size))
-        draws = [self._objective._fields(self._best + self._native.draw(x)) for x in noises]
+        values = (self._best + self._native.draw(x) for x in noises)
+        draws = [
+            self._objective._fields(x.clip(*self._bounds) if self._bounds else x) for x in values
+        ]
         axis = unused("sample", draws[0])
         return {name: xarray.concat([x[name] for x in draws], axis) for name in draws[0]}
 
@@ -66,7 +92,7 @@ class Posterior(Summarised):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        save_result(self.to_dataset(), path, self._objective._native.sources())
+        self._objective._native.save(self.to_dataset(), path)
 
     def plot(self) -> "Figure":
         """Draws the eigenvalues, and each field's error bars. Of layers, it draws the first."""

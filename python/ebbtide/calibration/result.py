@@ -16,11 +16,10 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from ebbtide.calibration.controls import Controls
-from ebbtide.calibration.names import apart, beside, unused
+from ebbtide.calibration.names import apart, beside, of_all, unused
 from ebbtide.calibration.objective import Objective, Vector
 from ebbtide.calibration.posterior import Posterior
 from ebbtide.errors import InputError
-from ebbtide.files import save_result
 from ebbtide.results import as_dataset
 from ebbtide.run import Cluster, Place, connected
 from ebbtide.summaries import LABEL_WIDTH, html_table
@@ -117,22 +116,28 @@ class Calibration:
     @property
     def provenance(self) -> dict[str, Any]:
         """That of the job that ran with these fields, with the calibration's own."""
-        path, _ = self._files()
         own = {"checksum": self.checksum, "settings": self._settings, "end": self._end()}
         # A job's id may differ from run to run, and a resumed calibration saves the same file.
         jobs = {name: text for name, text in self._made_by.items() if name != "job"}
-        return jobs | own | ({"inputs": path} if path else {})
+        return jobs | own | of_all([{"inputs": x} if x else {} for x in self._paths()])
 
-    def posterior(self, modes: int = 50, *, cluster: Cluster | Place | None = None) -> Posterior:
+    def posterior(
+        self,
+        modes: int = 50,
+        *,
+        ignore_bounds: bool = False,
+        cluster: Cluster | Place | None = None,
+    ) -> Posterior:
         """The error bars, under this calibration's prior and smoothing. Each mode takes about two
-        Gauss-Newton products, on the calibration's own cluster unless another is given."""
+        Gauss-Newton products, on the calibration's own cluster unless another is given. They are
+        refused if a bound is near enough to narrow them, unless you `ignore_bounds`."""
         if not isinstance(modes, int | np.integer) or modes < 1:
             raise InputError(f"`modes` is {modes!r}, but must be an integer, 1 or more")
         objective, controls = self._objective, self._controls.native
         matrix = objective._gauss_newton(self._values)
         with connected(*(objective._place if cluster is None else (cluster, None))) as connection:
             native = matrix.posterior(connection._client, controls, modes, objective._watcher)
-        return Posterior(native, self)
+        return Posterior(native, self, ignore_bounds)
 
     def to_dataset(self) -> "xarray.Dataset":
         """The fields under their own names, `misfit`, and each column as `history_NAME`, with the
@@ -148,11 +153,11 @@ class Calibration:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        save_result(self.to_dataset(), path, self._files()[1])
+        self._objective._native.save(self.to_dataset(), path)
 
-    def _files(self) -> tuple[str | None, set[str]]:
-        """The inputs' file, and all that they are known to be from."""
-        return self._objective._dataset.path, self._objective._native.sources()
+    def _paths(self) -> list[str | None]:
+        """Each event's file of inputs."""
+        return [x.path for x in self._objective._native.datasets]
 
     def _departures(self) -> list[dict[str, Any]]:
         return list(json.loads(self._controls.native.departures(self._values)))

@@ -11,7 +11,7 @@ from typing import Any, Unpack
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.calibration.answers import Answers
+from ebbtide.calibration.answers import Answers, UpgradedError
 from ebbtide.calibration.controls import Controls
 from ebbtide.calibration.events import Own, Sources
 from ebbtide.calibration.logbook import PREFIX, Logbook, default_shelf
@@ -75,6 +75,7 @@ def calibrate(
             objective._free,
             objective._wet,
             objective._homes,
+            objective._native,
             bounds=bounds,
             scale=scale,
             prior_mean=prior_mean,
@@ -82,9 +83,8 @@ def calibrate(
             smoothing=smoothing,
         )
         is_compared = objective._native.is_compared()
-        search = _native.Search(
-            controls.native, iterations, tolerance, is_compared, is_gauss_newton
-        )
+        limits = iterations, tolerance, is_compared, is_gauss_newton
+        search = _native.Search(controls.native, *limits)
         shelf = default_shelf(dir) if logbook is None else Path(logbook)
         identity = identify(objective, controls)
         book = Logbook(shelf, identity, options.get("fresh", False))
@@ -105,7 +105,21 @@ def calibrate(
                 objective, controls, point.values, history, stats, book.folder, made_by
             )
 
-        while not (point := answers.next_iterate(search)).end:
+        def next_iterate() -> Any:
+            """An upgrade makes the search begin again, since it may have mended a gradient."""
+            nonlocal search, answers, stats
+            while True:
+                try:
+                    return answers.next_iterate(search)
+                except UpgradedError:
+                    search, stats = (
+                        _native.Search(controls.native, *limits),
+                        Stats(began=stats.began),
+                    )
+                    answers = Answers(objective, book, stats, options)
+                    history.clear()
+
+        while not (point := next_iterate()).end:
             history.append(Iteration(point.misfit, point.prior, point.steepness, stats.gradients))
             if objective._outcome is not None:  # Until then the logbook answers, in no time.
                 tell_cluster()

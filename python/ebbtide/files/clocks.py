@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any
 
-from ebbtide.files.units import seconds_in, split_origin
+from ebbtide.files.units import same_units, seconds_in, split_origin
 from ebbtide.files.values import ORIGIN, UNIX_TIME, counted, date_after, holds_times, unclear_zone
 
 #: Units, and a calendar.
@@ -90,3 +90,13 @@ def timed_as(theirs: Any, ours: Any) -> Any:
     with suppress(ValueError):
         return dated(theirs) if holds_times(ours) else on_clock(theirs, clock_of(ours))
     return theirs
+
+
+def same_labels(one: Any, other: Any) -> bool:
+    """Whether two coordinates stand for the same, whatever their numbers count from."""
+    with suppress(ValueError):
+        one, other = dated(one), dated(other)
+    units = [str(x.attrs.get("units", "")) for x in (one, other)]
+    with suppress(TypeError):  # Dates of two calendars cannot be compared.
+        return (not all(units) or same_units(*units)) and bool(one.equals(other))
+    return False

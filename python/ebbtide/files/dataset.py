@@ -30,10 +30,10 @@ from ebbtide.files.reading import (
     steadied,
     variables_of,
 )
-from ebbtide.files.remote import is_url, open_url
+from ebbtide.files.remote import open_url
 from ebbtide.files.roles import is_geographic, role_of_list
 from ebbtide.files.series import check_indexes, times_of
-from ebbtide.files.sources import sources_of
+from ebbtide.files.sources import is_url, sources_of
 from ebbtide.files.strays import Lie, check_unknown, check_unnamed, lies_of, stray_axis
 from ebbtide.files.streams import Box, Stream, precision_of
 from ebbtide.files.units import seconds_in, split_origin

@@ -9,14 +9,23 @@ from ebbtide.files.roles import is_geographic, may_be_degrees
 from ebbtide.files.units import METRES
 
 
-def same_cells(a: NDArray[Any], b: NDArray[Any]) -> bool:
+def same_cells(a: NDArray[Any], b: NDArray[Any], *, wraps: bool = False) -> bool:
     """One file may hold in single precision what another holds in double. Yet times that count
-    from long ago differ by less than that."""
+    from long ago differ by less than that. Longitudes wrap."""
+    if wraps and a.shape == b.shape and {a.dtype.kind, b.dtype.kind} <= {*"fiu"}:
+        a, b = a.astype(float), b.astype(float)
+        off = abs((a - b + 180) % 360 - 180)
+        spacing = abs((np.diff(b) + 180) % 360 - 180).min(initial=np.inf)
+        return bool((off <= rounding_of(np.maximum(abs(a), abs(b)), spacing)).all())
     if a.shape == b.shape and a.dtype.kind == b.dtype.kind == "f":
-        rounding = np.finfo(np.float32).eps * np.abs(b) + 1e-9
         spacing = np.abs(np.diff(b)).min(initial=np.inf)
-        return bool((np.abs(a - b) <= np.minimum(rounding, spacing / 10)).all())
+        return bool((np.abs(a - b) <= rounding_of(b, spacing)).all())
     return np.array_equal(a, b)
+
+
+def rounding_of(places: NDArray[Any], spacing: float) -> NDArray[Any]:
+    """How far from each the same place may have been stored."""
+    return np.asarray(np.minimum(np.finfo(np.float32).eps * np.abs(places) + 1e-9, spacing / 10))
 
 
 def within_a_cell(a: NDArray[Any], b: NDArray[Any], *, wraps: bool) -> bool:

@@ -15,7 +15,7 @@ import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files.dataset import Dataset
-from ebbtide.files.sources import overlap
+from ebbtide.files.sources import overlap, place_of
 
 #: By each reader of an unread array, its file.
 _FILES: WeakKeyDictionary[object, str] = WeakKeyDictionary()
@@ -63,9 +63,9 @@ def _reading_first(write: Callable[..., Any]) -> Any:
 
 
 def _opened_from(target: Any) -> list[Dataset]:
-    stores = {os.path.realpath(x) for x in _paths(target)}
+    stores = {place_of(x) for x in _paths(target)}
     alive = (x for held in OPENED.keyrefs() if (x := held()))
-    return [x for x in alive if os.path.realpath(OPENED[x]) in stores]
+    return [x for x in alive if place_of(OPENED[x]) in stores]
 
 
 def _give_up_region(stack: ExitStack, dataset: Dataset, written: Any, region: Any) -> None:
@@ -97,7 +97,7 @@ def _only_if_guarded(write: Callable[..., Any]) -> Any:
 
 def _readers_of(target: Any) -> set[int]:
     """Their ids."""
-    written = [os.path.expanduser(x.removeprefix("file://")) for x in _paths(target) if x]
+    written = [x for x in _paths(target) if x]
     readers = {id(x): _FILES[x] for held in _FILES.keyrefs() if (x := held())}
     files = {file for file in {*readers.values()} if any(overlap(file, x) for x in written)}
     return {reader for reader, file in readers.items() if file in files}
@@ -107,6 +107,11 @@ def _paths(target: Any) -> Iterator[str]:
     """Of a path, several, or any of Zarr's stores, which may wrap one another."""
     if isinstance(target, str | bytes | os.PathLike):
         yield os.fsdecode(target)
+    elif hasattr(target, "fs") and (names := [x for x in ("path", "root") if hasattr(target, x)]):
+        system = getattr(
+            target.fs, "sync_fs", target.fs
+        )  # Zarr wraps one that is not asynchronous.
+        yield getattr(system, "fs", system).unstrip_protocol(getattr(target, names[0]))
     elif isinstance(target, Collection) and not isinstance(target, Mapping):
         yield from (path for x in target for path in _paths(x))
     elif names := [x for x in ("store", "_store", "root", "path") if hasattr(target, x)]:

@@ -13,8 +13,9 @@ from ebbtide.files.clocks import clock_of, timed_as
 from ebbtide.files.grids import same_cells, within_a_cell
 from ebbtide.files.locking import in_library
 from ebbtide.files.roles import is_geographic, may_be_degrees
+from ebbtide.files.units import differ_in_scale
 from ebbtide.files.values import AS_NUMBERS, UNCLEAR_FILL, is_a_mark
-from ebbtide.files.versions import netcdf_store
+from ebbtide.files.versions import ZIP, begins_with, netcdf_store
 
 FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
 # Values are decoded when they are read, in the same way as those of a dataset in memory.
@@ -45,6 +46,7 @@ class File(os.PathLike[str]):
 
 
 def format_of(path: Path) -> str:
+    """For a file that is to be written. One that is read is known by its contents."""
     if path.suffix.lower() not in FORMATS:
         raise InputError(f"{path}: the name must end in one of {', '.join(FORMATS)}")
     return FORMATS[path.suffix.lower()]
@@ -54,15 +56,14 @@ def format_of(path: Path) -> str:
 def open_arrays(path: Path) -> tuple[Mapping[Any, Any], Callable[[], None]]:
     """A file's arrays, unread, and a function that lets go of it until one of them is read. A
     NetCDF file cannot be written again while it is open."""
-    kind = format_of(path)
     if not path.exists():
         raise InputError(f"{path} does not exist")
     try:
-        if kind == "npz":
+        if begins_with(path, ZIP):
             return np.load(path), lambda: None
         import xarray
 
-        if kind == "zarr":
+        if path.is_dir():
             # xarray would take out a `..` by its letters, which is wrong after a link.
             return open_zarr(path.resolve()), lambda: None
         store = netcdf_store(path)
@@ -199,6 +200,7 @@ def gathered(arrays: Mapping[Any, Any], turns: Turns | None = None) -> dict[str,
                     f"the inputs `{name}` and `{other}` count `{dim}` in different units: open "
                     "them with their times decoded"
                 )
+            _check_meanings(name, other, dim, x[dim].attrs, clocks[dim].attrs)
             if not same_cells(x[dim].values, expected):
                 x, turned = x.isel({dim: slice(None, None, -1)}), turned ^ {dim}
             if not same_cells(x[dim].values, expected):
@@ -220,6 +222,16 @@ def gathered(arrays: Mapping[Any, Any], turns: Turns | None = None) -> dict[str,
         elif key in variables and values.dtype.kind in "fiuM" and (values[:1] > values[-1:]).any():
             raise InputError(f"the input `{key}` is not the coordinate `{key}` of `{other}`")
     return variables | {key: c for key, c in coords.items() if key not in variables}
+
+
+def _check_meanings(name: str, other: str, dim: Any, ours: Any, theirs: Any) -> None:
+    """The same numbers are other places in another unit, or in the other direction."""
+    units, ways = ([str(x.get(key, "")) for x in (ours, theirs)] for key in ("units", "positive"))
+    if differ_in_scale(*units) or {x.lower() for x in ways} == {"up", "down"}:
+        raise InputError(
+            f"the inputs `{name}` and `{other}` measure `{dim}` in different units or directions: "
+            "convert one, or rename the axis"
+        )
 
 
 def _on_known_clocks(x: Any, known: dict[Any, Any]) -> Any:

@@ -1,5 +1,5 @@
-"""Inputs at a URL, through fsspec. A Zarr store is read as it is used. Any other file is copied
-whole to a temporary one, since its library reads only those."""
+"""Inputs at a URL. A Zarr store is read as it is used. Any other file is copied whole to a
+temporary one, since its library reads only those."""
 
 import hashlib
 import os
@@ -11,46 +11,46 @@ from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from ebbtide.errors import InputError
-from ebbtide.files.reading import format_of, open_arrays, open_zarr
+from ebbtide.files.reading import open_arrays, open_zarr
 from ebbtide.files.versions import ZARR_HEADERS, Version
 
+if TYPE_CHECKING:
+    from ebbtide.files.servers import Server
+
 Opened = tuple[Mapping[Any, Any], Callable[[], None]]
-#: What fsspec's file systems call the facts that change when an object is written.
-STAMPS = "ETag", "etag", "generation", "mtime", "created", "Last-Modified"
-REQUESTS_AT_ONCE = 16
-
-
-def is_url(place: str | os.PathLike[str]) -> bool:
-    return re.match(r"[a-zA-Z][a-zA-Z\d+.-]*://", os.fspath(place)) is not None
 
 
 def open_url(url: str) -> tuple[Version, Opened]:
+    from ebbtide.files.servers import server_of
+
     if re.search(r"\?|://[^/]*:[^/]*@", url):
         raise InputError(
             "a URL of inputs may have no query or password, since results record it: give "
             "credentials in fsspec's configuration"
         )
-    kind = _Store if format_of(Path(url)) == "zarr" else _Copy
     with _reaching(url):
-        import fsspec
-
-        version = kind(url, *fsspec.url_to_fs(url, use_listings_cache=False))
+        server = server_of(url)
+        version = _Store(url, server) if server.is_folder() else _Copy(url, server)
         return version, version.open()
 
 
 @contextmanager
 def _reaching(url: str) -> Iterator[None]:
+    from ebbtide.files.servers import ChangedError
+
     try:
         yield
     except InputError:
         raise
+    except ChangedError:
+        raise _Remote(url).refusal() from None
     except FileNotFoundError as error:
         raise InputError(f"{url} does not exist") from error
     except Exception as error:
-        raise InputError(f"{url} cannot be read: {error}") from error
+        raise InputError(f"{url} cannot be read: {error or type(error).__name__}") from error
 
 
 class _Remote(Version):
@@ -63,14 +63,11 @@ class _Remote(Version):
 
 
 class _Copy(_Remote):
-    def __init__(self, url: str, system: Any, at: str) -> None:
+    def __init__(self, url: str, server: "Server") -> None:
         super().__init__(url)
         self._copy = Path(tempfile.mkdtemp(prefix="ebbtide-"), Path(url).name)
         weakref.finalize(self, _remove, self._copy.parent, os.getpid())
-        before = _stamp(system.info(at))
-        system.get_file(at, str(self._copy))
-        if _stamp(system.info(at)) != before:  # It may have come in several parts.
-            raise self.refusal()
+        server.copy(self._copy)
         with self._copy.open("rb") as file:
             self.name = hashlib.file_digest(file, "sha256").hexdigest()
 
@@ -83,36 +80,51 @@ class _Copy(_Remote):
 
 
 class _Store(_Remote):
-    def __init__(self, url: str, system: Any, at: str) -> None:
+    """Its arrays, and the stamps that every read is held against, are from one listing."""
+
+    def __init__(self, url: str, server: "Server") -> None:
+        from ebbtide.files.listed_store import ListedStore
+
         super().__init__(url := url.rstrip("/"))
-        self._system, self._root, self._is_store = system, at.rstrip("/"), True
-        if not (listed := system.find(self._root, detail=True)):
-            raise FileNotFoundError
-        bare = [key for key, facts in listed.items() if facts.get("size") is None]
-        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:  # A web server lists only names.
-            listed.update(zip(bare, pool.map(system.info, bare), strict=True))
-        self._chunks = {url + key.removeprefix(self._root): _stamp(x) for key, x in listed.items()}
+        self._server, self._is_store = server, True
+        try:
+            listed = server.listing()
+        except FileNotFoundError as error:
+            raise InputError(f"{url} cannot be listed: {error}") from error
+        self._chunks = {f"{url}/{key}": stamp for key, stamp in listed.items()}
+        self._store = ListedStore(listed.keys(), self._read)
 
     def open(self) -> Opened:
-        return open_zarr(self._path), lambda: None
+        return open_zarr(self._store), lambda: None
 
     def require_unchanged(self, name: str, at: tuple[Any, ...] | None = None) -> None:
+        from ebbtide.files.servers import REQUESTS_AT_ONCE
+
         headers = [f"{self._path}/{name}/{x}" for x in ZARR_HEADERS]
-        with _reaching(str(self._path)), ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
             files = [*(self._chunks.keys() & headers), *self._chunks_of(name, at)]
-            if any(pool.map(self._has_changed, files)):
+            if any(pool.map(self._has_changed, files)) or self._was_given_up(name, at):
                 raise self.refusal()
 
-    def _has_changed(self, chunk: str) -> bool:
-        try:
-            now = _stamp(self._system.info(self._root + chunk.removeprefix(str(self._path))))
-        except FileNotFoundError:
-            now = ()
-        return now != self._chunks.get(chunk, ())
+    def _read(self, key: str, part: slice) -> bytes | None:
+        stamp: Any = self._chunks.get(f"{self._path}/{key}")
+        with _reaching(str(self._path)):
+            try:
+                return self._server.read(key, stamp, part) if stamp else None
+            except FileNotFoundError as error:
+                raise InputError(
+                    f"{self._path} listed `{key}`, but did not give it, so it has changed while it "
+                    "was being read, or its server has failed. Open it again"
+                ) from error
 
+    def _stamp(self, file: str) -> tuple[Any, ...]:
+        with _reaching(str(self._path)):
+            return self._server.stamp(file.removeprefix(f"{self._path}/")) or ()
 
-def _stamp(facts: Mapping[str, Any]) -> tuple[Any, ...]:
-    return facts.get("size"), next((str(facts[key]) for key in STAMPS if facts.get(key)), None)
+    def _open_array(self, name: str) -> Any:
+        import zarr
+
+        return zarr.open_array(self._store, path=name, mode="r")
 
 
 def _remove(folder: Path, owner: int) -> None:

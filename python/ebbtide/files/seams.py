@@ -6,7 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.files.roles import NAMES, has_dates, matches, stated_role
+from ebbtide.files.grids import rounding_of
+from ebbtide.files.roles import NAMES, has_dates, matches, stated_role, wraps
 from ebbtide.files.values import holds_times
 
 #: Steps that differ by no more than this factor are alike, as rounded or gently stretched ones are.
@@ -47,7 +48,18 @@ def gaps(files: Sequence[Any], whole: Any, dims: Sequence[Any]) -> Iterator[str]
 def _doubts(files: Sequence[Any], whole: Any, dim: Any) -> NDArray[np.bool_]:
     """For each cell but the last, whether something may be missing after it."""
     cells = whole[dim].values
-    is_open = _seams([x[dim].values for x in files], cells) & ~_edges_meet(whole, dim)
+    is_seam = _seams([x[dim].values for x in files], cells)
+    if (apart := _between_bounds(whole, dim)) is None:
+        return _long_steps(whole, dim, is_seam)
+    # Bounds that do not meet within a file, as those of daytime means, need not between two.
+    if apart[~is_seam].any():
+        return _long_steps(whole, dim, is_seam & (apart > 0))
+    return is_seam & (apart > 0)
+
+
+def _long_steps(whole: Any, dim: Any, is_open: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Among the open ones, where no bounds show what is missing."""
+    cells = whole[dim].values
     if not is_open.any():
         return is_open
     steps = abs(np.diff(cells.astype(float) if cells.dtype.kind in "iu" else cells))
@@ -76,13 +88,30 @@ def _seams(parts: Sequence[NDArray[Any]], cells: NDArray[Any]) -> NDArray[np.boo
     return is_seam
 
 
-def _edges_meet(whole: Any, dim: Any) -> NDArray[np.bool_]:
-    """By CF's bounds."""
-    edges = whole.variables.get(str(whole[dim].attrs.get("bounds")))
+def _between_bounds(whole: Any, dim: Any) -> NDArray[np.float64] | None:
+    """What CF's bounds leave between each cell and the next, beyond their rounding. There is no
+    answer if they are absent, or if they give some cell no width."""
+    name = str(whole[dim].attrs.get("bounds", whole[dim].encoding.get("bounds")))
+    edges = whole.variables.get(name)
     if edges is None or edges.dims[:1] != (dim,) or edges.ndim != 2:
-        return np.zeros(whole.sizes[dim] - 1, bool)
+        return None
     ends = edges.values
-    return np.asarray((ends[:-1, :, None] == ends[1:, None, :]).any(axis=(1, 2)))
+    if holds_times(ends):
+        ends = np.asarray(ends - ends[0, 0], "timedelta64[us]") / np.timedelta64(1, "s")
+    elif ends.dtype.kind in "fiu":
+        ends = ends.astype(float)
+        if wraps(str(dim), whole[dim].variable):
+            centres = whole[dim].values[:, None]
+            ends = centres + (ends - centres + 180) % 360 - 180
+    else:
+        return None
+    low, high = ends.min(axis=1), ends.max(axis=1)
+    if not (low < high).all():
+        return None
+    apart = np.maximum(low[1:] - high[:-1], low[:-1] - high[1:])
+    # A day may end at 23:59:59.
+    slack = 1.0 if holds_times(edges) else rounding_of(ends, (high - low).min()).max()
+    return np.where(apart > slack, apart, 0.0)
 
 
 def _has_faces(files: Sequence[Any], cells: Any) -> bool:

@@ -15,6 +15,7 @@ from ebbtide.errors import InputError
 from ebbtide.files.locking import in_library
 from ebbtide.files.openings import watching
 from ebbtide.files.reading import format_of, variables_of
+from ebbtide.files.restarts import check_unread
 from ebbtide.files.sources import overlap
 from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.versions import flush_writers, open_netcdf
@@ -30,9 +31,19 @@ DESCRIPTIONS = "provenance", "inputs", "units", "long_name"
 OUTPUTS: list[str] = []
 
 
-def save_result(result: Any, out: str | os.PathLike[str], sources: Iterable[str]) -> None:
+def save_result(
+    result: Any,
+    out: str | os.PathLike[str],
+    sources: Iterable[str],
+    notes: Mapping[str, str],
+    starts: Iterable[Any] = (),
+) -> None:
+    """`notes` are those of its programs. `starts` are the values from which a search began."""
     for source in (source for source in sources if overlap(source, out)):
         raise InputError(f"cannot write {out}: it would overwrite {source}, which the job reads")
+    if not _is_vacant(Path(out)):
+        check_place_of_result(Path(out))
+        check_unread(Path(out), result, notes, starts)
     save_output(result, Path(out), "a result", _marks_of_result(Path(out)))
 
 
@@ -59,7 +70,7 @@ def save_output(arrays: Any, path: Path, kind: str, marks: set[str]) -> None:
 def check_place(path: Path, kind: str, marks: set[str], new: Collection[str] | None = None) -> None:
     """`marks` are the arrays and attributes that every output of this `kind` has. An earlier one
     that does not list its contents is held against those of the `new` one."""
-    if not path.exists() or not (any(path.iterdir()) if path.is_dir() else path.stat().st_size):
+    if _is_vacant(path):
         return
     held, listed = _contents(path)
     # The result of a product may have no misfit.
@@ -72,6 +83,10 @@ def check_place(path: Path, kind: str, marks: set[str], new: Collection[str] | N
         if listed.get(name) not in (held[name], ""):
             how = "changed in" if name in listed else "added to"
             raise _refusal(path, f"`{name}`, which may have been {how} it")
+
+
+def _is_vacant(path: Path) -> bool:
+    return not path.exists() or not (any(path.iterdir()) if path.is_dir() else path.stat().st_size)
 
 
 def _notes(attributes: Mapping[str, Mapping[Any, Any]]) -> dict[str, str]:

@@ -19,7 +19,7 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.files.locking import NETCDF, in_library, library
 
-HDF5 = b"\x89HDF"
+HDF5, ZIP = b"\x89HDF", b"PK"
 ZARR_HEADERS = "zarr.json", ".zarray", ".zattrs"
 COARSEST_TICK_NS = 2 * 10**9
 #: These write no page back, and so never note a later write through a map.
@@ -35,13 +35,15 @@ class Version:
     def __init__(self, path: Path) -> None:
         self._path: Path | str = path
         self._is_store = path.is_dir()
-        is_npz = path.suffix.lower() == ".npz"
+        is_npz = begins_with(path, ZIP)
         if path.is_file() and not is_npz:
             flush_writers(path)
         files = [x for name in ZARR_HEADERS for x in path.glob(f"*/{name}")] or [path]
         self._headers = {str(x): _stamp(x) for x in files if not is_npz}
         names = {x.parent.name for x in files if x != path}
-        self._chunks = {x: _stamp(x) for name in names for x in self._files_of(name)}
+        self._chunks: dict[str, tuple[Any, ...]] = {
+            x: _stamp(x) for name in names for x in self._files_of(name)
+        }
         self._arrays: dict[str, Any] = {}
         #: By a chunk's file, the parts of its array that this process has written over.
         self._spent: dict[str, list[tuple[Any, ...]]] = {}
@@ -68,12 +70,17 @@ class Version:
 
     def require_unchanged(self, name: str, at: tuple[Any, ...] | None = None) -> None:
         """In all that bears on an array, or on this part of it."""
-        if any(_stamp(file) != stamp for file, stamp in self._headers.items()) or any(
-            self._has_changed(file)
-            or any(_meet(self._arrays[name].shape, at, x) for x in self._spent.get(file, ()))
-            for file in self._chunks_of(name, at)
+        if (
+            any(_stamp(file) != stamp for file, stamp in self._headers.items())
+            or any(map(self._has_changed, self._chunks_of(name, at)))
+            or self._was_given_up(name, at)
         ):
             raise self.refusal()
+
+    def _was_given_up(self, name: str, at: tuple[Any, ...] | None) -> bool:
+        files = self._chunks_of(name, at) if self._spent else ()
+        parts = (part for file in files for part in self._spent.get(file, ()))
+        return any(_meet(self._arrays[name].shape, at, part) for part in parts)
 
     @contextmanager
     def giving_up(self, name: str, part: tuple[Any, ...]) -> Iterator[None]:
@@ -88,10 +95,18 @@ class Version:
             for file in (file for file in files if not self._has_changed(file)):
                 self._spent[file] = [x for x in self._spent[file] if x is not part]
             raise
-        self._chunks.update({file: _stamp(file) for file in files})
+        self._chunks.update({file: self._stamp(file) for file in files})
 
     def _has_changed(self, chunk: str) -> bool:
-        return _stamp(chunk) != self._chunks.get(chunk, ())
+        return self._stamp(chunk) != self._chunks.get(chunk, ())
+
+    def _stamp(self, file: str) -> tuple[Any, ...]:
+        return _stamp(file)
+
+    def _open_array(self, name: str) -> Any:
+        import zarr
+
+        return zarr.open_array(f"{self._path}/{name}", mode="r")
 
     def refusal(self) -> InputError:
         return InputError(f"{self._path} has changed while it was being read. Open it again")
@@ -106,11 +121,9 @@ class Version:
         """With those that have no file, since they may have had one."""
         if not self._is_store:
             return
-        import zarr
-
         folder = f"{self._path}/{name}"
         if name not in self._arrays:
-            self._arrays[name] = zarr.open_array(folder, mode="r")
+            self._arrays[name] = self._open_array(name)
         array = self._arrays[name]
         keys = (slice(None),) * array.ndim if at is None else at
         axes = map(_chunks_along, array.shape, array.shards or array.chunks, keys)
@@ -175,15 +188,15 @@ def open_netcdf(path: str | Path, mode: Any = "r") -> Any:
     closing ours leaves their strings dangling. An image in memory shares nothing."""
     import netCDF4
 
-    if _descriptors(path) and is_hdf5(path):
+    if _descriptors(path) and begins_with(path, HDF5):
         image: Any = np.memmap(path, mode="r")
         return netCDF4.Dataset(path, mode, memory=image)
     return netCDF4.Dataset(path, mode)
 
 
-def is_hdf5(path: str | Path) -> bool:
+def begins_with(path: str | Path, signature: bytes) -> bool:
     with suppress(OSError), open(path, "rb") as file:
-        return file.read(len(HDF5)) == HDF5
+        return file.read(len(signature)) == signature
     return False
 
 

@@ -9,6 +9,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.files.opening import as_seen
 from ebbtide.gauges.places import Chart
+from ebbtide.gauges.starts import stated_start
 from ebbtide.gauges.table import KEYS, SIGMA, Table, TableOptions, read_gauges
 
 if TYPE_CHECKING:
@@ -74,6 +75,8 @@ def with_gauges(
         },
         {"gauge": np.array(names, str)},
     )
+    if readings["time"].dtype.kind == "M":
+        new = new.assign(stated_start("reading", start, options.get("zone")))
     if "mean_over" in gauges:
         seconds = nominal(gauges["mean_over"]).dt.total_seconds().to_numpy()
         new["gauge_mean_over"] = "gauge", seconds, {"units": "s"}
@@ -124,6 +127,7 @@ def _old_readings(dataset: Dataset, new: Any, mask: str) -> set[str]:
         return shape(name)[more_axes:] == shape(listing) or bool({*axes(name)} & {*axes(listing)})
 
     old = {*new.variables, "gauge_y", "gauge_x", "gauge_mean_over", "reading_mean_over"}
+    old |= {"reading_start"}
     old |= {name for pair in POSITIONS.values() for name in pair.values()}
     old |= {"observe_every"} if "gauge_y" in dataset.names else set()
     for name in (name for name in dataset.names if name.startswith(QUANTITIES)):

@@ -8,8 +8,8 @@ import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.files import format_of
-from ebbtide.files.reading import ORDER
+from ebbtide.files import Dataset, format_of
+from ebbtide.files.reading import ORDER, is_npz
 from ebbtide.files.sparing import check_place, save_output
 from ebbtide.gauges.attach import SIGMAS, with_gauges
 from ebbtide.gauges.table import SIGMA
@@ -17,7 +17,7 @@ from ebbtide.gauges.table import SIGMA
 
 def run(inputs: Any, tables: list[str], out: str, columns: list[str], **options: Any) -> str:
     """Gives a line for each gauge, by which a wrong unit, zone or position can be seen."""
-    if (format_of(Path(inputs)) == "npz") != (format_of(Path(out)) == "npz"):
+    if is_npz(Dataset(inputs).source) != (format_of(Path(out)) == "npz"):
         raise InputError(f"an .npz names no axes, so {out} must be one only if {inputs} is")
     place = Path(out), "inputs with gauges", {"gauge_number", "reading_gauge"}
     check_place(*place)

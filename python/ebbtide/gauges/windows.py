@@ -29,9 +29,9 @@ def check_start(
 
 def other_times(dataset: WatchedDataset, name: str) -> list[str]:
     """The inputs with the times of all other observations."""
-    names = dataset.look("listing")
-    sets = [x.removesuffix("_chart") for x in names if x.endswith("_chart")]
-    return [x for each in (*sets, "reading") if (x := f"{each}_time") in names and x != name]
+    shown = (x for x in dataset.look("sets") if not x.startswith("observed_"))
+    times = (x if x == "reading_time" else x.removesuffix("_chart") + "_time" for x in shown)
+    return [x for x in times if x != name and x in dataset]
 
 
 def no_times(what: str, times: NDArray[Any], length: float) -> str:

@@ -130,7 +130,7 @@ def check_times(inputs: eb.Inputs, name: str, interval: float) -> None:
 def check_readings(inputs: eb.Inputs) -> None:
     observed = [name for name in ("observed_eta", "observed_salt") if name in inputs]
     others = ", ".join(
-        f"`{name}`" for name in TRACING.get().look("listing") if name.startswith("observed_")
+        f"`{name}`" for name in TRACING.get().look("sets") if name.startswith("observed_")
     )
     require(observed, f"the gauges have {others}, but no `eta` or `salt`: name one with `columns`")
     for name in observed:

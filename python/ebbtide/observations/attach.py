@@ -12,13 +12,14 @@ from ebbtide.files.units import METRES
 from ebbtide.gauges.attach import merged
 from ebbtide.gauges.coordinates import as_map
 from ebbtide.gauges.places import Chart
+from ebbtide.gauges.starts import stated_start
 from ebbtide.observations.placing import landmarks, place
 
 if TYPE_CHECKING:
     from ebbtide.observations.points import Points
 
 #: After a set's name, these name its inputs.
-PARTS = "time", "row", "column", "depth", "chart", "most"
+PARTS = "time", "row", "column", "depth", "chart", "most", "start"
 OBSERVED, SIGMA = "observed_", "sigma_"
 
 
@@ -96,6 +97,7 @@ def with_observations(
     dims = f"{name}_batch", f"{name}_point"
     new = xarray.Dataset({f"{name}_{key}": (dims, _in_rows(z, room)) for key, z in lists.items()})
     new[f"{name}_chart"] = f"{name}_landmark", landmarks(chart)
+    new = new.assign(stated_start(name, start, "UTC"))
     if most is not None:
         new[f"{name}_most"] = min(most_in_a_step or most, most)
     old = {x for x in dataset.names if x.startswith((f"{name}_{OBSERVED}", f"{name}_{SIGMA}"))}

@@ -13,7 +13,7 @@ from ebbtide.files.values import flags_of
 from ebbtide.gauges.flags import code_of
 from ebbtide.gauges.headings import BY_PLACE, listed, slug
 from ebbtide.gauges.words import BAD, GOOD
-from ebbtide.observations.variables import Variable
+from ebbtide.observations.variables import ROLES, Variable
 
 NAMED = (
     r"(^|_)(q[acf]|qartod|quality|status|flg)(\d|_|$)|flag(s|ged)?(\d|_|$)"
@@ -73,8 +73,8 @@ def subjects(
     places: list[Variable],
     declared: Container[str],
 ) -> dict[Variable, list[Variable]]:
-    """The `values` that each is about. One that is about no variable, or about a place or a cast,
-    is about whole points."""
+    """The `values` that each is about. One that has no subject, or is about a place or a cast, is
+    about whole points."""
     own = {
         flag: [x for x in variables if flag.is_ancillary_to(x)] + _named_in(flag, variables, NEXT)
         for flag in flags
@@ -94,8 +94,27 @@ def subjects(
         if not named and values[1:] and (is_hinted or flag.name.startswith(BY_PLACE)):
             raise InputError(f"it is unclear what `{flag.name}` is about: {RENAME}")
         is_whole = not named or any(x in places or _identifies(x) for x in named)
+        if is_whole and not own[flag] and (values[1:] or unflagged != values):
+            _require_no_subject(flag, values, is_declared=flag.name in declared or bool(named))
         found[flag] = [x for x in values if is_whole or x in named]
     return found
+
+
+def is_about(flag: Variable, x: Variable) -> bool:
+    return flag.is_ancillary_to(x) or bool(_named_in(flag, [x], NEXT))
+
+
+def _require_no_subject(flag: Variable, values: list[Variable], *, is_declared: bool) -> None:
+    """`SAL_QC` may be about `salinity`, and `PROFILE_PSAL_QC` about `PSAL_CORRECTED`."""
+    words = {re.sub(NAMED, "", x) for x in flag.word.split("_") if not x.isdigit()} - {""}
+    words = {x for x in words if not matches("|".join([GROUPS, *ROLES.values(), "position"]), x)}
+    if any(words & {*x.word.split("_")} for x in values):
+        raise InputError(f"it is unclear what `{flag.name}` is about: {RENAME}, or drop it")
+    if words and not is_declared:
+        raise InputError(
+            f"it is unclear what `{flag.name}` is about: {RENAME}, or if it is about whole points, "
+            "give `good` as a dict that names it"
+        )
 
 
 def _named_in(flag: Variable, variables: list[Variable], before: str) -> list[Variable]:

@@ -57,6 +57,8 @@ def read_points(source: Any, start: Any, depth: depths.Choice, good: Any, missin
         # Argo's grade of a profile only sums up the flags of its levels.
         is_summary = flag.word in {f"profile_{x.word}" for x in flagging}
         fits = own <= axes or own >= axes > set() or any(map(flag.is_ancillary_to, values))
+        if not fits and not is_summary:
+            _require_other_points(flag, variables, arrays)
         return fits and not is_summary
 
     bearing = [*filter(bears_on_points, flagging)]
@@ -76,6 +78,24 @@ def read_points(source: Any, start: Any, depth: depths.Choice, good: Any, missin
         {x.name: lists[x.name] for x in values},
         {x.name: lists[z.name] for x, z in sigmas.items()},
     )
+
+
+def _require_other_points(flag: Variable, variables: list[Variable], arrays: list[Any]) -> None:
+    """For a flag on axes that the points lack. It is theirs by position, if it is as long as they
+    are, and is not about some variable on its own axes."""
+    ours = {dim: n for z in arrays for dim, n in z.sizes.items()}
+    strange = _axes(flag.stored) - ours.keys()
+    beside = [x for x in variables if x.is_labelled and strange <= _axes(x.stored)]
+    is_theirs = any(flags.is_about(flag, x) for x in beside if x.stored.dims != (x.name,))
+    if (
+        strange
+        and not is_theirs
+        and {flag.stored.sizes[dim] for dim in strange} <= {*ours.values()}
+    ):
+        raise InputError(
+            f"it is unclear whether `{flag.name}` is about these points, since its axes are "
+            f"{flag.stored.dims}, and theirs are {(*ours,)}: give it their axes, or drop it"
+        )
 
 
 class _Places:

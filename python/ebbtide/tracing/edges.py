@@ -6,6 +6,7 @@ import numpy as np
 
 from ebbtide.tracing.array import Array, asarray, refuse
 from ebbtide.tracing.inputs import Input
+from ebbtide.tracing.lying import note_off_cells
 
 if TYPE_CHECKING:
     from ebbtide.tracing.grid import Grid
@@ -29,6 +30,7 @@ class Edge:
         if not 0 <= inset < extent:
             refuse(f"an `inset` from the {side} must be 0 to {extent - 1}, not {inset}")
         place = inset if self.inward > 0 else extent - 1 - inset
+        self._line = self._axis, place
         self._is_here = own.start <= place < own.stop
         self._place = place - own.start if self._is_here else 0
 
@@ -40,6 +42,8 @@ class Edge:
         along = 1 - self._axis
         if input.shape[-1:] != (length := self._grid.shape[along],):
             refuse(f"data along this edge must end in {length} cells, but has shape {input.shape}")
+        if isinstance(input, Input):
+            note_off_cells(input.name, self._grid.shape, self._line)
         return input[(*(() if record is None else (record,)), ..., self._grid.tile[along])]
 
     def take(self, field: Any, inward: int = 0) -> Array:

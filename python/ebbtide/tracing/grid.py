@@ -15,6 +15,7 @@ from ebbtide.tracing.edges import Edge, Side
 from ebbtide.tracing.in_place import LoopState
 from ebbtide.tracing.inputs import Input, native_input, part_of
 from ebbtide.tracing.looks import TRACING
+from ebbtide.tracing.lying import note_off_cells, note_periodic
 from ebbtide.tracing.nest import leaves
 from ebbtide.tracing.positions import note_plain, note_position
 from ebbtide.tracing.sizes import measuring
@@ -58,6 +59,7 @@ class Grid:
         wraps = (periodic, periodic) if isinstance(periodic, bool) else periodic
         self._renews = exchange_every is not None
         self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, wet, exchange_every)
+        note_periodic(self.shape, wraps)
         # By this, a failure's cell is found in the whole grid.
         note = f"tiles of {(*self.shape, comm.size)}"
         note += "" if wet is None else f" with land and a halo of {halo}"
@@ -106,6 +108,8 @@ class Grid:
     def _map(self, input: Any) -> Any:
         native = native_input(input)
         TRACING.get().require_one_grid(self, input.name)
+        if input.shape[-2:] != self.shape:
+            note_off_cells(input.name, self.shape)
         return native
 
     def exchange(self, *fields: Any) -> Any:

@@ -24,7 +24,7 @@ PREFIX = "looked at "
 # By a short name, each question's wording, and how to answer it.
 QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
     "names": ("the inputs' names", lambda dataset: dataset.names),
-    "listing": ("the inputs' names, with coordinates last", lambda dataset: _listing(dataset)),
+    "sets": ("the sets of observations", lambda dataset: _sets(dataset.names)),
     "flipped_axis": ("the direction of the maps' axes", lambda dataset: dataset.flipped_axis()),
     "type": ("the type of", lambda dataset, name: dataset.kind(name).dtype.name),
     "units": ("the units of", lambda dataset, name: getattr(dataset.label(name), "units", None)),
@@ -39,6 +39,7 @@ QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
     "on_map": ("what places the cells of", lambda dataset, name: _placing(dataset, name, False)),
     "numbering": ("the numbering of", lambda dataset, name: _numbering(dataset, name)),
     # Only programs that were saved earlier have asked these.
+    "listing": ("the inputs' names, with coordinates last", lambda dataset: _listing(dataset)),
     "label": ("the coordinates of", lambda dataset, name: dataset.label(name)),
     "along": ("the first coordinate of", lambda dataset, name: dataset.along(name, own=True)),
     "times": ("the times of", lambda dataset, name: dataset.other_times(name)),
@@ -185,6 +186,9 @@ def check_looks(notes: dict[str, str], dataset: Dataset) -> None:
         name = name[0].split(AND) if name and name[0] not in dataset.names else name
         if wording.startswith(PREFIX + QUESTIONS["names"][0]) and _is_any_order(then, dataset):
             continue
+        is_unordered = wording == PREFIX + QUESTIONS["sets"][0] and dataset.is_unordered
+        if is_unordered and sorted(json.loads(then)) == sorted(_sets(dataset.names)):
+            continue
         if wording == PREFIX + QUESTIONS["listing"][0] and _has_same_readings(then, dataset):
             continue
         is_there = {*name} <= {*dataset.names}
@@ -207,6 +211,12 @@ def _has_same_readings(names: str, dataset: Dataset) -> bool:
     both = json.loads(names), dataset.names
     then, now = ([name for name in x if name.startswith("observed_")] + sorted(x) for x in both)
     return then == now
+
+
+def _sets(names: list[str]) -> list[str]:
+    """The names that show sets of points and gauges, and then the gauges' quantities in order."""
+    sets = sorted(x for x in names if x.endswith("_chart") or x == "reading_time")
+    return sets + [x for x in names if x.startswith("observed_")]
 
 
 def _listing(dataset: Dataset) -> list[str]:

@@ -11,6 +11,7 @@ from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.control import count_of, note_rows
 from ebbtide.tracing.inputs import Input, native_input, part_of
 from ebbtide.tracing.looks import TRACING
+from ebbtide.tracing.lying import note_mesh
 
 
 class Mesh:
@@ -40,6 +41,7 @@ class Mesh:
         self.elements: NDArray[np.int64] = self._mesh.numbers("elements")
         self._present = None if present is None or present.all() else present[self.elements].T
         self._corners = np.shape(table)[1]
+        note_mesh(nodes, np.shape(table)[0])
 
     def __repr__(self) -> str:
         own, ghosts = len(self.own_nodes), len(self.padded_nodes) - len(self.own_nodes)

@@ -46,7 +46,7 @@ class Readings:
         #: The quantities that were observed, such as `eta` for the input `observed_eta`.
         self.names = [
             name.removeprefix("observed_")
-            for name in (dataset.look("listing") if isinstance(inputs, Inputs) else inputs)
+            for name in (dataset.look("sets") if isinstance(inputs, Inputs) else inputs)
             if name.startswith("observed_") and inputs[name].shape == inputs["reading_time"].shape
         ]
         for name in self.names:

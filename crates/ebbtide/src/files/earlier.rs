@@ -31,6 +31,17 @@ impl Output {
     }
 }
 
+/// Refuses an earlier result that a model read while it was traced, as its program's notes say.
+pub(crate) fn check_unread(path: &Path, notes: &ebbtide_ir::Notes) -> Result<()> {
+    let provenance = npz::Archive::open(path).ok().and_then(|it| it.provenance());
+    let made_by = provenance.unwrap_or_default();
+    let name = made_by["job"].as_str().or(made_by["checksum"].as_str());
+    match name.filter(|name| notes.contains_key(&*format!("read the result {name}"))) {
+        Some(_) => Err(refusal(path, "a file which the job reads")),
+        None => Ok(()),
+    }
+}
+
 fn refusal(path: &Path, what: &str) -> Error {
     Error::Input(format!(
         "cannot write {}: it would overwrite {what}. Choose another name, or remove the file first",

@@ -6,6 +6,7 @@ mod requirements;
 mod variable;
 mod whole;
 
+pub(crate) use earlier::check_unread;
 pub use earlier::{Output, is_vacant};
 pub use variable::{Values, Variable, name_axes};
 pub use whole::{Reservation, is_zarr_store, replace_whole, write_whole};

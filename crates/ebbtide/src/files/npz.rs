@@ -142,6 +142,7 @@ impl<'a> Archive<'a> {
             match wording {
                 "the type of" => return Ok(self.header(subjects)?.map(|(ty, _)| ty).into()),
                 _ if wording.starts_with("the inputs' names") => return Ok(names.clone().into()),
+                "the sets of observations" => return Ok(sets_among(&names).into()),
                 "the levels of" if shape()?.is_some() => requirements::sea_levels(self, first)?,
                 "the orientation of" if let Some(&[rows, columns]) = shape()?.as_deref() => {
                     requirements::north_up(self, first, [rows, columns])?
@@ -312,4 +313,13 @@ fn write_text(entry: impl Write, text: &str) -> io::Result<()> {
     let mut writer = options.writer(entry).begin_nd()?;
     writer.push(text)?;
     writer.finish()
+}
+
+/// As `looks.py` answers it.
+fn sets_among(names: &[String]) -> Vec<String> {
+    let is_a_set = |name: &&String| name.ends_with("_chart") || *name == "reading_time";
+    let mut sets = Vec::from_iter(names.iter().filter(is_a_set).cloned());
+    sets.sort();
+    sets.extend(names.iter().filter(|name| name.starts_with("observed_")).cloned());
+    sets
 }

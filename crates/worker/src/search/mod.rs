@@ -11,7 +11,7 @@ use super::{Calibration, Errand, Event, NodeLink, Order};
 use cluster::Cluster;
 use ebbtide_calibration::vector::add_up;
 use ebbtide_calibration::{End, Failure, Point, Request, Search, Step};
-use ebbtide_protocol::{CALIBRATION, Error, Iterate, Origin, Result, Saved, Verdict, stored};
+use ebbtide_protocol::{CALIBRATION, Error, Iterate, Origin, Result, Saved, Spec, Verdict, stored};
 use ebbtide_runtime::{Outcome, Tensor};
 use ebbtide_store::CHUNK_BYTES;
 use model::{Free, Model, Tensors};
@@ -51,6 +51,11 @@ pub(super) fn run(
     (figures["settings"], figures["series"]) = (text.into(), json!(spec.series));
     let mut origin = log.origins[best.number].take().expect("the model ran at the best point");
     origin.notes.insert(Origin::CALIBRATION.into(), figures.to_string().into());
+    let of_case = |case: Spec| Origin::new(&case, Default::default());
+    let others = Vec::from_iter(spec.cases().skip(1).map(of_case));
+    if !others.is_empty() {
+        origin.notes.insert("other members".into(), json!(others).to_string().into());
+    }
     for name in free.names() {
         origin
             .notes

@@ -66,6 +66,9 @@ struct Course {
     /// Also save error bars, from so many modes of the posterior
     #[arg(long, value_name = "N")]
     modes: Option<std::num::NonZeroU32>,
+    /// Give error bars as if there were no bounds, even where one is near
+    #[arg(long, requires = "modes")]
+    ignore_bounds: bool,
     /// Where finished gradients are kept [default: in --dir, or in ~/.cache/ebbtide]
     #[arg(long, value_name = "DIR")]
     logbook: Option<PathBuf>,
@@ -113,6 +116,7 @@ fn keywords(Calibration { job, members, out, settings, course, .. }: &Calibratio
     all["plain"]["iterations"] = json!(course.iterations);
     all["plain"]["method"] = json!(course.method);
     all["plain"]["modes"] = json!(course.modes);
+    all["plain"]["ignore_bounds"] = json!(course.ignore_bounds);
     all["floats"]["tolerance"] = json!(course.tolerance.map(|x| x.to_string()));
     all["paths"]["logbook"] = json!(course.logbook.as_deref().map(bytes));
     all
