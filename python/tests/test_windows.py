@@ -182,3 +182,17 @@ def test_inputs_that_a_model_does_not_read_may_come_and_go(forward, kind):
         inputs = eb.with_observations(SEA, kind, table([1, 2]), start=DAY, most=4)
     traced = eb.trace(lambda comm, given: counting(6)(comm, given), inputs)
     assert forward(traced, inputs | {"crs": 0}, interpret=True).misfit == 2
+
+
+def test_one_trace_serves_a_gauge_with_gaps(forward):
+    whole = table([1, 2, 3])
+    traced = eb.trace(counting(6), window(0, gauges=whole))
+    for levels, count in ([0, np.nan, 0], 2), ([np.nan] * 3, 0):
+        inputs = window(0, gauges=whole.assign(eta=levels))
+        assert forward(traced, inputs, interpret=True).misfit == count
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_table_of_gauges_may_be_empty(gradient, ranks):
+    inputs = window(0, gauges=table([1])[:0], points=table([1]))
+    assert gradient(counting(6), inputs, wrt="eta", ranks=ranks, interpret=True).misfit == 1

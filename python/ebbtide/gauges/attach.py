@@ -1,7 +1,8 @@
 """A table of readings, as inputs of a model."""
 
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, Any, Unpack
+from contextlib import suppress
+from typing import TYPE_CHECKING, Any, Unpack, cast
 
 import numpy as np
 
@@ -10,7 +11,7 @@ from ebbtide.files import Dataset, Source
 from ebbtide.files.opening import as_seen
 from ebbtide.gauges.places import Chart
 from ebbtide.gauges.starts import stated_start
-from ebbtide.gauges.table import KEYS, SIGMA, Table, TableOptions, read_gauges
+from ebbtide.gauges.table import KEYS, SIGMA, Table, TableOptions, read_rows
 
 if TYPE_CHECKING:
     import pandas
@@ -42,22 +43,44 @@ def with_gauges(
     `within` so many metres, and is otherwise refused. It gives an xarray dataset for one, or for a
     NetCDF or Zarr file, and otherwise a dict.
     """
+    from ebbtide.gauges.tidy import is_table
+
+    dataset, tables = Dataset(inputs), [table] if is_table(table) else [*cast(Any, table)]
+
+    def attached(with_gaps: bool) -> Any:
+        readings = read_rows(tables, options, with_gaps=with_gaps)
+        return _attached(dataset, readings, start, mask, within, options.get("zone"))
+
+    # Gaps keep their places, so that one trace serves every window. But rows that have no value
+    # refuse nothing, be they a footer, or a gauge with no position.
+    with suppress(InputError):
+        return attached(with_gaps=True)
+    return attached(with_gaps=False)
+
+
+def _attached(
+    dataset: Dataset,
+    readings: "pandas.DataFrame",
+    start: Any,
+    mask: str,
+    within: float,
+    zone: str | None,
+) -> Any:
     import pandas
     import xarray
 
     from ebbtide.gauges.records import nominal
 
-    dataset, readings = Dataset(inputs), read_gauges(table, **options)
     which, names = pandas.factorize(readings["station"])
     gauges = readings.drop_duplicates("station")
-    geographic = "lat" in readings
+    geographic = "lat" in readings or (readings.empty and "y" not in readings)
     columns = POSITIONS[geographic]
     for name in gauges["station"][gauges.reindex(columns=columns).isna().any(axis=1)]:
         raise InputError(
             f"gauge `{name}` has no position: give its table the columns `lat` and `lon`, give "
             "`position`, or list it in a table of `stations`"
         )
-    y, x = (gauges[column].to_numpy(float, copy=True) for column in columns)
+    y, x = (gauges.reindex(columns=columns)[x].to_numpy(float, copy=True) for x in columns)
     chart = Chart(dataset, mask, geographic=geographic)
     for unit in [] if geographic else readings.attrs.get("map_units", []):
         chart.check_unit(unit)
@@ -71,12 +94,12 @@ def with_gauges(
             "gauge_number": ("gauge", np.arange(len(names))),
             "gauge_moved": ("gauge", placed.moved, {"units": "m"}),
             "reading_gauge": ("reading", which),
-            "reading_time": ("reading", *_seconds(readings["time"], start, options.get("zone"))),
+            "reading_time": ("reading", *_seconds(readings["time"], start, zone)),
         },
         {"gauge": np.array(names, str)},
     )
     if readings["time"].dtype.kind == "M":
-        new = new.assign(stated_start("reading", start, options.get("zone")))
+        new = new.assign(stated_start("reading", start, zone))
     if "mean_over" in gauges:
         seconds = nominal(gauges["mean_over"]).dt.total_seconds().to_numpy()
         new["gauge_mean_over"] = "gauge", seconds, {"units": "s"}

@@ -50,8 +50,11 @@ def joined(tables: list[Tidied], stations: Stations | None, options: TableOption
     """Overlapping tables are ordinary, so a reading that is repeated counts once."""
     if not tables:
         raise InputError("no table of gauges was given")
-    if len({table.rows["time"].dtype.kind for table in tables}) > 1:
+    if not (filled := [table for table in tables if len(table.rows)]):
+        return pd.concat([table.rows for table in tables])
+    if len({table.rows["time"].dtype.kind for table in filled}) > 1:
         raise InputError("some tables have dates, and others only the time since the start")
+    tables = filled
     if options.get("positive") == "down" and len({t.may_fall for t in tables if t.units}) > 1:
         raise InputError(
             "only some tables say that their levels may count downwards, so one `positive` cannot "

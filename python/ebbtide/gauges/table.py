@@ -57,6 +57,13 @@ def read_gauges(
     beside another quantity's reading. Means have `mean_over`, and the time at which they begin.
     Standard errors are in `eta_sigma` and `salt_sigma`.
     """
+    return read_rows(table, options, with_gaps=False)
+
+
+def read_rows(
+    table: "Table | Iterable[Table]", options: TableOptions, *, with_gaps: bool
+) -> "pandas.DataFrame":
+    """`with_gaps`, a row that has no value keeps its time, and there may be no values at all."""
     from ebbtide.gauges.records import joined
     from ebbtide.gauges.tidy import is_table, read_stations, tidied
 
@@ -70,7 +77,7 @@ def read_gauges(
             )
     tables: Any = [table] if is_table(table) else table
     stations = read_stations(options)
-    parts = [part for each in tables for part in tidied(each, stations, options)]
+    parts = [part for each in tables for part in tidied(each, stations, options, with_gaps)]
     readings = joined(parts, stations, options)
     others = [x for x in readings if x not in (*KEYS, "salt") and not str(x).endswith(SIGMA)]
     for option in ("units", "datum", "positive") if others and "eta" not in readings else ():

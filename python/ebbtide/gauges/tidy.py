@@ -65,18 +65,24 @@ def naming(table: Table) -> Iterator[None]:
         raise InputError(f"{name}: {error}") from error.__cause__
 
 
-def tidied(table: Table, stations: Stations | None, options: TableOptions) -> list[Tidied]:
+def tidied(
+    table: Table, stations: Stations | None, options: TableOptions, with_gaps: bool
+) -> list[Tidied]:
     file_name = "gauge" if isinstance(table, pd.DataFrame) else Path(table).stem
     with naming(table):
         tables = columns_of(table, options, () if stations is None else stations.rows.index)
-        found = [_tidied(each, file_name, stations, options) for each in tables]
+        found = [_tidied(each, file_name, stations, options, with_gaps) for each in tables]
         if not any(found):
             raise InputError("it has no readings, only gaps and values that are flagged as bad")
         return list(filter(None, found))
 
 
 def _tidied(
-    columns: Columns, file_name: str, stations: Stations | None, options: TableOptions
+    columns: Columns,
+    file_name: str,
+    stations: Stations | None,
+    options: TableOptions,
+    with_gaps: bool,
 ) -> Tidied | None:
     if not TIME_ROLES & columns.known.keys():
         raise InputError(
@@ -137,16 +143,20 @@ def _tidied(
 
     quantities = list(dict.fromkeys(series.quantity for series in all_series))
     is_read = pd.concat([part[quantities] for part in parts.values()], axis=1).notna().any(axis=1)
+    first = next(iter(parts.values()))
+    if with_gaps and is_read.empty:
+        rows = first.assign(time=pd.to_timedelta([]))
+        return Tidied(rows, True, frozenset(), True, None, "", columns.map_unit(), False)
+    is_read |= with_gaps
     if not is_read.any():
         return None
-    first = next(iter(parts.values()))
     read = [series.heading for series in all_series]
     if not options.get("station"):
         columns.check_stations(first["station"], read + [h for h, _ in columns.known.values()])
     times, is_local = times_of(columns, is_read, first["station"], options)
     _check_doubts(columns, quantities, stations, options)
     rows = pd.concat([part[is_read].join(times) for part in parts.values()])
-    rows = rows.dropna(subset=quantities, how="all")
+    rows = rows if with_gaps else rows.dropna(subset=quantities, how="all")
     is_named = bool(name or "station" in columns or all_series[0].station)
     is_named |= stations is not None and file_name in stations.rows.index
     datum = columns.datum(is_read, first["station"], options.get("datum"))

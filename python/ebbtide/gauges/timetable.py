@@ -71,7 +71,7 @@ def timetable(dataset: WatchedDataset, mask: str, dt: float, steps: int) -> Time
                 no_times("reading", times, steps * dt)
                 + f". They are means over {dt * span.max():g} s, and none is whole within it"
             )
-        if is_early.all() or is_late.all():
+        if is_kept.any() and (is_early.all() or is_late.all()):
             are_early = bool(is_early.all())
             shaped_by += check_start(
                 dataset, "reading", "reading_time", steps * dt, are_early=are_early
@@ -104,7 +104,7 @@ def _means(name: str, begins: NDArray[Any], lengths: NDArray[Any], steps: int) -
 def _lists(dataset: WatchedDataset, *names: str) -> list[NDArray[Any]]:
     lists = [dataset[name] for name in names]
     for name, values in zip(names, lists, strict=True):
-        if values.shape != (lists[0].size,) or not values.size or not np.isfinite(values).all():
+        if values.shape != (lists[0].size,) or not np.isfinite(values).all():
             listed = ", ".join(f"`{name}`" for name in names)
             raise InputError(f"{listed} must be lists of numbers of one length: `{name}` is not")
     return lists
