@@ -60,3 +60,26 @@ versions did not alternate. The sum of the gradient was the same to the last dig
 |---|---|
 | With the watch | 10.7, 11.9, 7.8 |
 | With the word | 5.8, 6.1, 5.8 |
+
+## Tests within a turn
+
+A `for_loop` can stop as well, by passing its state on unchanged. So the rule is now that a test which
+rests on `wrt` and on the loop's state may not decide whether a number passes a turn unchanged. A
+loop's own test is the case in which it decides that for all of them.
+
+Each test is supposed true in all cells, and then false, and zeros and ones are followed through
+selections and arithmetic. One test is taken at a time. Taking several together would ask the word of
+an upwind scheme, whose `where(u > 0, u, 0)` and `where(u < 0, u, 0)` can both be zero.
+
+A bisection may also add or subtract a step, and so never rest. Its number has no derivative, though a
+test of it and of `wrt` moves it, and that is asked about too. If its bounds depend on `wrt`, it has
+one, and is not noticed.
+
+| Spared | Why |
+|---|---|
+| A selection between the two sides of its own comparison | It is a maximum, and has no jump. |
+| A search whose test rests only on a flag | No real number of the state is solved for. |
+| A number that reaches no result by a slope | A bisection may be the guess of `fixed_point`. |
+
+**A wrong guess.** The question first moved to the client, beside that for custom rules. A program for
+blocks has no ranks of its own there, so nothing was asked of it. It is the compiler's first step.

@@ -1,4 +1,4 @@
-"""A loop has the slopes of its turns, and must say so if its test rests on state that has some."""
+"""A loop has the slopes of its turns, and must say so if a test of its state can skip them."""
 
 import numpy as np
 import pytest
@@ -94,7 +94,32 @@ def in_each_step(comm, k, **word):
     return eb.time_loop(lambda _, n: until(by_a_norm)(comm, k, **word), 0 * k, 2)
 
 
+def skipping(skip):
+    """A fixed count of turns, of which `skip` passes over those after convergence."""
+
+    def level(comm, k, **word):
+        def turn(h, _):
+            return skip(~by_a_norm(comm, 1 - k * h), h, 0.2 * (1 - k * h))
+
+        return eb.for_loop(turn, eb.ones(k.shape), 400, **word)
+
+    return level
+
+
+def with_a_flag(comm, k, **word):
+    def turn(state, _):
+        h = np.where(state[1], state[0], relax(k, state[0]))
+        return h, state[1] | (abs(1 - k * h) < 5e-10)
+
+    return eb.for_loop(turn, (eb.ones(k.shape), k < 0), 400, **word)[0]
+
+
 TESTING = {
+    "skipped by `where`": skipping(lambda done, h, change: np.where(done, h, h + change)),
+    "by a branch": skipping(lambda done, h, change: eb.when(done, lambda: h, lambda: h + change)),
+    "by a change of zero": skipping(lambda done, h, change: h + np.where(done, 0, change)),
+    "by a factor": skipping(lambda done, h, change: h - (1 - done * 1.0) * -change),
+    "by a flag in the state": with_a_flag,
     "a norm": until(by_a_norm),
     "a sign": until(lambda comm, r: comm.sum(r) > 5e-10),
     "any cell": until(lambda comm, r: comm.sum(abs(r) > 5e-10) > 0),
@@ -115,6 +140,48 @@ def test_a_loop_that_tests_its_state_needs_the_word(products, case, ranks, plain
             product()
     meant = products(model_of(TESTING[case], slopes="turns"), ranks, plain_ranks=plain_ranks)
     assert [product() for product in meant] == pytest.approx([-4, -4, -4, 16], rel=1e-5)
+
+
+def bisected(comm, k, **word):
+    def halve(bounds, _):
+        middle = (bounds[0] + bounds[1]) / 2
+        is_low = k * middle < 1
+        return np.where(is_low, middle, bounds[0]), np.where(is_low, bounds[1], middle)
+
+    return eb.for_loop(halve, (eb.zeros(k.shape), 9 * eb.ones(k.shape)), 60, **word)[0]
+
+
+def by_signs(comm, k, **word):
+    def halve(state, _):
+        return state[0] + np.sign(1 - k * state[0]) * state[1], state[1] / 2
+
+    return eb.for_loop(halve, (4.4 * eb.ones(k.shape), 2.2), 60, **word)[0]
+
+
+def with_a_history(comm, k, **word):
+    """Its turns name their rows, so the compiler writes them out."""
+
+    def turn(state, turn):
+        residual = 1 - k * state[0]
+        h = np.where(abs(residual) < 1e-9, state[0], state[0] + residual / k)
+        return h, state[1].at[turn].set(residual)
+
+    h, history = eb.for_loop(turn, (2 * eb.ones(k.shape), eb.zeros((3, *k.shape))), 3, **word)
+    return h + 0 * eb.stop_gradient(history[2])
+
+
+@pytest.mark.parametrize("solver", [bisected, by_signs, with_a_history])
+def test_so_does_one_whose_turns_have_no_slope(products, solver):
+    for product in products(model_of(solver)):
+        with pytest.raises(eb.InputError, match=ASKED):
+            product()
+    assert [product() for product in products(model_of(solver, slopes="turns"))] == [0] * 4
+
+    def as_a_guess(comm, k):
+        return eb.fixed_point(comm, lambda h: relax(k, h), solver(comm, k))
+
+    found = [product() for product in products(model_of(as_a_guess))[:3]]
+    assert found == pytest.approx([-4] * 3, rel=1e-6)
 
 
 def overseen(goes_on, is_by_tag):
@@ -179,7 +246,25 @@ def hidden(comm, residual):
     return by_a_norm(comm, eb.stop_gradient(residual))
 
 
+def substeps(turn):
+    return lambda comm, k: eb.for_loop(lambda h, n: turn(k, h, n), k, 2)
+
+
+def masked_in_each_step(comm, k):
+    def step(h, _):
+        wet = h > 0
+        return eb.for_loop(lambda h, _: np.where(wet, h + k, h), h, 2)
+
+    return eb.time_loop(step, k, 2)
+
+
 WORDLESS = {
+    "an upwind choice": (substeps(lambda k, h, n: h + np.where(h > 0, k, 2 * k)), 3),
+    "a floor": (substeps(lambda k, h, n: np.maximum(h + k, 0)), 3),
+    "a running maximum": (substeps(lambda k, h, n: np.where(h > (x := k * n * 3), h, x)), 3),
+    "a test of the turn": (substeps(lambda k, h, n: np.where(n > 0, h + k, h)), 2),
+    "a mask that is made before the loop": (masked_in_each_step, 5),
+    "a time loop": (lambda comm, k: eb.time_loop(lambda h, n: np.where(h > 0, h + k, h), k, 2), 3),
     "a count that is made beforehand": (counted, 5),
     "a clock with no derivative": (on_a_clock, 5),
     "a hidden test": (until(hidden), -4),
@@ -198,6 +283,11 @@ def test_other_loops_need_none(products, case, ranks):
     function, slope = WORDLESS[case]
     found = [product() for product in products(model_of(function), ranks)[:3]]
     assert found == pytest.approx([slope] * 3, rel=1e-6)
+
+
+def test_nor_does_the_curvature_of_a_running_maximum(products):
+    highest = substeps(lambda k, h, n: np.maximum(h, 4 * n * k * k))
+    assert products(model_of(highest))[3]() == pytest.approx(8)
 
 
 def test_nor_does_one_that_polls_for_a_message(products):

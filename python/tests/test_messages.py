@@ -126,6 +126,26 @@ def test_a_bounded_communicator_holds_a_step_to_its_total(agree):
         agree(ring(-1), serial)
 
 
+@pytest.mark.parametrize("in_a_loop", [False, True])
+@pytest.mark.parametrize(
+    "transpose",
+    [
+        lambda post, x: post.alltoall(x),
+        lambda post, x: post.ialltoall(x).wait(),
+        lambda post, x: post.alltoallv(x, [1] * RANKS, [1] * RANKS),
+        lambda post, x: post.alltoall_first(x[:, None], eb.ones(RANKS).astype(int))[0][:, 0],
+    ],
+)
+def test_collectives_do_not_share_an_allowance(agree, transpose, in_a_loop):
+    def parallel(comm, x):
+        post = comm.bounded(RANKS)
+        if in_a_loop:
+            return eb.for_loop(lambda x, _: transpose(post, x), x[:RANKS], 2)
+        return transpose(post, transpose(post, x[:RANKS]))
+
+    agree(parallel, lambda x, r: x[r, :RANKS])
+
+
 def test_a_ring_of_each_kind_of_send(agree):
     def parallel(comm, x):
         right, left = (comm.rank + 1) % RANKS, (comm.rank - 1) % RANKS

@@ -173,17 +173,52 @@ def test_a_depth_outweighs_its_clipped_root(linearize, flux):
     np.testing.assert_allclose(curved.hvp({"x": 1})["x"], [0, 3 / 8])
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="only `where` or a power discards one")
+WET = np.array([0.0, 1])
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize(
+    ("level", "slope"),
+    [
+        (lambda h: np.maximum(np.sqrt(h), 0.3), 1 / 4),
+        (lambda h: np.minimum(-0.3, -np.sqrt(h)), -1 / 4),
+        (lambda h: np.sqrt(9 * h).max(), 3 / 4),
+        (lambda h: (1 - np.sqrt(h)).min(), -1 / 4),
+        (lambda h: WET * np.sqrt(h), 1 / 4),
+        (lambda h: np.sin(np.sqrt(h)) * (h > 0), np.cos(2) / 4),
+    ],
+)
+def test_a_root_that_cannot_matter_fails_no_gradient(linearize, level, slope, interpret):
+    lin = linearize(of(level), np.array([0.0, 4]), interpret=interpret)
+    np.testing.assert_allclose(slopes(lin), [0, slope])
+    assert lin.jvp({"x": 1})["misfit"] == pytest.approx(slope)
+
+
+def test_a_mask_may_be_one_of_several_factors(linearize):
+    lin = linearize(of(lambda h: (h + 1) * WET / 2 * np.sqrt(h)), np.array([0.0, 4]))
+    np.testing.assert_allclose(slopes(lin), [0, 1 + 5 / 8])
+
+
 @pytest.mark.parametrize(
     "level",
     [
-        lambda h: np.maximum(np.sqrt(h), 0.3),
-        lambda h: np.sqrt(h).max(),
-        lambda h: (h + h * h) * np.sqrt(h),
+        lambda h: np.maximum(np.sqrt(h), 0.0) ** 2,
+        lambda h: np.sqrt(h).min() ** 2,
+        lambda h: np.maximum(np.sqrt(h), 0.3) + np.sin(np.sqrt(h)) ** 2,
+        lambda h: np.sin(np.sqrt(h)) * np.tanh(np.sqrt(h)) * (1 + WET),
+        lambda h: (1 - WET) * np.sqrt(h),
     ],
 )
-def test_a_root_that_cannot_matter_fails_no_gradient(linearize, level):
-    assert slopes(linearize(of(level), np.array([0.0, 4])))[0] == 0
+def test_one_that_ties_or_meets_a_moving_zero_fails_it(linearize, level):
+    lin = linearize(of(level), np.array([0.0, 4]))
+    for product in lambda: slopes(lin), lambda: lin.jvp({"x": 1}):
+        with pytest.raises(eb.RunError, match="not finite"):
+            product()
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="a moving zero discards no root")
+def test_a_root_may_be_outweighed_by_a_sum(linearize):
+    assert slopes(linearize(of(lambda h: (h + h * h) * np.sqrt(h)), np.array([0.0, 4])))[0] == 0
 
 
 @pytest.mark.parametrize(
@@ -216,7 +251,6 @@ FAR = {
         carried(np.sqrt(h) * carried(1 + np.sqrt(h))) ** 2
     ),
     "added to a zero": lambda comm, h: carried((h + np.sqrt(h)) * (1 + np.sqrt(h))) ** 2,
-    "times a mask": lambda comm, h: (h > 0) * np.sqrt(h),
     "a weir's total": lambda comm, h: eb.time_loop(lambda v, n: v + np.sqrt(h), 0 * h, 3) ** 2,
     "a sum over ranks": lambda comm, h: comm.sum(np.sqrt(h)) ** 2,
     "two roots": lambda comm, h: carried(np.sqrt(h)) * carried(np.sqrt(2 * h)),

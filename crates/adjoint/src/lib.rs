@@ -18,7 +18,7 @@ mod reverse;
 mod signs;
 mod splice;
 
-pub use activity::check_rules;
+pub use activity::{check_rules, check_slopes};
 pub use emit::{Hoisted, hoist};
 pub use loop_tests::{check_loops, tests_state};
 pub use lower::{lag, makes_choices, renumber};
@@ -51,11 +51,11 @@ pub enum Error {
     )]
     LoopTooLong { site: Arc<str> },
     #[error(
-        "{site}: the test of this `while_loop` rests on state that has a derivative, so say which \
+        "{site}: a test of this loop's own state decides whether a turn changes it, so say which \
          slopes are meant. If it solves an equation, use `fixed_point`, whose slopes are right from \
          any start. If its turns are the physics, as substeps are, give it `slopes=\"turns\"` (Rust: \
-         `while_loop_with`). To say that of a saved program, run it with `--slopes turns` (Python: \
-         `slopes=\"turns\"`)"
+         `while_loop_with` or `for_loop_with`). To say that of a saved program, run it with \
+         `--slopes turns` (Python: `slopes=\"turns\"`)"
     )]
     UnstatedSlopes { site: Arc<str> },
     #[error("{site}: a search for the least must be finished in the block that starts it")]
@@ -105,6 +105,8 @@ pub struct Sums {
     loose: FxHashSet<Context>,
     /// Those that may not be complete until some rank has made an open choice.
     after_choices: FxHashSet<Context>,
+    /// Whether some rank may wait for one of those with a receive from any source still open.
+    beside_open_choices: bool,
 }
 
 impl Sums {
@@ -114,6 +116,7 @@ impl Sums {
         Self {
             loose: ranks.par_iter().flat_map_iter(|rank| loose::loose_sums(&rank.main)).collect(),
             after_choices: ranks.par_iter().flat_map_iter(after_choices).collect(),
+            beside_open_choices: ranks.par_iter().any(lower::leaves_choices_open),
         }
     }
 }
@@ -148,9 +151,6 @@ pub fn differentiate(
     }
     let channels = Channels::new(&ranks, counts);
     let activities = Activity::of_ranks(&ranks, &channels, wrt, &sums.loose);
-    let mains = Vec::from_iter(ranks.iter().map(|rank| (&rank.main, &rank.emitter.tables)));
-    let is_active = |rank: usize, value| activities[rank].value(value);
-    check_loops(&mains, is_active, |rank, value| activities[rank].varies(value))?;
     let each = || ranks.par_iter().zip(&activities);
     if let Some(error) =
         each().find_map_first(|(r, a)| reverse::check_limits(r, a, &sums.loose).err())

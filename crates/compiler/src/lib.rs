@@ -177,6 +177,7 @@ fn run(
     watch: &Watch,
 ) -> Result<CompiledClasses, Error> {
     let (program, frame) = (watch.program, frame_of(watch.program));
+    adjoint::check_slopes(program, wrt)?;
     let ((mut ranks, sums), care) = care::lighter(&program.notes, own_phases, |care| {
         watch.start_again();
         // A run that the job is compared with is always careful, so that it changes no bit of the job's.

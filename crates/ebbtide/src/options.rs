@@ -12,7 +12,7 @@ pub struct Options {
     /// The inputs to differentiate for [default: the model's own choice]
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     pub wrt: Vec<String>,
-    /// Differentiate every `while_loop` as if it said so, as an older saved program cannot
+    /// Differentiate every inner loop as if it said so, as an older saved program cannot
     #[arg(long, value_name = "turns", value_parser = parse_slopes)]
     pub slopes: Option<Slopes>,
     /// Each rank's memory budget [default: as much as helps, of what the machines have]

@@ -14,6 +14,9 @@ pub const NOBODY: i64 = -2;
 /// The length of a ticket, the integer array that identifies a message: the peer's rank, the step
 /// that sent it (counted over the whole run), its sequence number, and its count of elements.
 pub const TICKET_LEN: usize = 4;
+/// Times this, a number of 2^20 or more overflows. The factors of an [`Op::Tridiagonal`] are at most
+/// so many times as large as its matrix, and so are its errors of rounding and its transpose's.
+pub const PIVOT_GUARD: f64 = f64::from_bits((1023 + 1024 - 20) << 52);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -60,7 +63,8 @@ pub enum Op {
     /// `c = upper * p`, `d = (rhs - lower * d) * p`. Then down, from zero: `x = d - c * x`.
     /// Each of the three differences is a multiply-add, with one rounding.
     /// If `scaled`, the products in `d` and `x` are [`Binary::Scale`]s, so that a system whose
-    /// right side is zero gives zero whatever its coefficients.
+    /// right side is zero gives zero whatever its coefficients. Otherwise the `p` in `d` is
+    /// `(c * PIVOT_GUARD) * 0 + p`, which makes a system that needs pivoting NaN throughout.
     Tridiagonal { axis: usize, scaled: bool },
     /// `(x) -> x`, with no derivative.
     StopGradient,
@@ -264,7 +268,7 @@ pub enum Reduction {
 #[derive(EnumString, strum::Display)]
 #[strum(serialize_all = "snake_case")]
 pub enum Slopes {
-    /// That of its turns, but it is refused if its test rests on state that has a derivative.
+    /// That of its turns, but it is refused if a test of its state decides whether a turn changes that.
     #[default]
     Unstated,
     /// That of the turns that it takes, even if a good start makes those few or none.

@@ -3,7 +3,7 @@
 use crate::frame::{Bounds, Offset, extents, last_three};
 use ebbtide_ir::cost::{GATHER, SIMPLE};
 use ebbtide_ir::elementwise::{Nan, Traits, Vector};
-use ebbtide_ir::{Binary, Block, DType, Inst, Op, Tables, Unary, Value, impure_ops};
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, PIVOT_GUARD, Tables, Unary, Value, impure_ops};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -63,7 +63,8 @@ pub enum Kind {
         reverse: bool,
     },
     Tridiagonal {
-        scaled: bool,
+        /// The entry of the call's numbers that holds [`PIVOT_GUARD`], unless it is scaled.
+        guard: Option<usize>,
     },
 }
 
@@ -197,7 +198,16 @@ impl Graph {
             }
             Op::Reduce { .. } => Kind::Sum,
             Op::Cumsum { reverse, .. } => Kind::Cumsum { reverse: *reverse },
-            Op::Tridiagonal { scaled, .. } => Kind::Tridiagonal { scaled: *scaled },
+            Op::Tridiagonal { scaled: true, .. } => Kind::Tridiagonal { guard: None },
+            // Solves with one matrix share their factors only if they share this too.
+            Op::Tridiagonal { scaled: false, .. } => {
+                let known = self.nodes.iter().find_map(|node| match node.kind {
+                    Kind::Tridiagonal { guard } => guard,
+                    _ => None,
+                });
+                numbers.extend(known.is_none().then_some(PIVOT_GUARD));
+                Kind::Tridiagonal { guard: known.or(Some(numbers.len() - 1)) }
+            }
             other @ (Op::Transpose { .. }
             | Op::Gather { .. }
             | Op::Scatter { .. }
@@ -227,8 +237,8 @@ impl Graph {
             let inherited = inherits(node) && node.args.iter().any(|&arg| scaled[arg]);
             let is_guarded = match node.kind {
                 Kind::Pointwise(Pointwise::Binary(binary)) => binary == Binary::Scale,
-                Kind::Pointwise(Pointwise::MulAdd { scaled, .. })
-                | Kind::Tridiagonal { scaled } => scaled,
+                Kind::Pointwise(Pointwise::MulAdd { scaled, .. }) => scaled,
+                Kind::Tridiagonal { guard } => guard.is_none(),
                 Kind::Cumsum { .. } => node.args.len() == 2,
                 _ => false,
             };

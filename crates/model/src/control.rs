@@ -36,10 +36,16 @@ fn loop_body<S: State>(
 
 /// A block that may run several times within a step.
 #[track_caller]
-fn repeating_block(params: &[Type], body: impl FnOnce(&[Traced]) -> Vec<Traced>) -> Block {
-    trace::with(|recorder| recorder.repeating += 1);
+fn repeating_block(
+    most: u64,
+    params: &[Type],
+    body: impl FnOnce(&[Traced]) -> Vec<Traced>,
+) -> Block {
+    let outer = trace::with(|recorder| (recorder.repeating, recorder.turns));
+    let inner = (outer.0 + 1, outer.1.saturating_mul(most));
+    trace::with(|recorder| (recorder.repeating, recorder.turns) = inner);
     let traced = block(params, body);
-    trace::with(|recorder| recorder.repeating -= 1);
+    trace::with(|recorder| (recorder.repeating, recorder.turns) = outer);
     traced
 }
 
@@ -154,7 +160,7 @@ pub fn polling_loop_with<S: State>(
     let (begin, initial) = keeping_site(|| go_on(initial, 0.into()));
     let (initial, body) = loop_body(initial, |form, flatten_next| {
         let params = [vec![Type::scalar(DType::Int)], types(&flatten(form))].concat();
-        repeating_block(&params, |params| {
+        repeating_block(most, &params, |params| {
             let next = keeping_site(|| body(refill(form, &params[1..]), params[0]));
             let (more, next) = go_on(refill(form, &flatten_next(&next)), params[0] + 1);
             [vec![more], flatten_next(&next)].concat()
@@ -165,9 +171,23 @@ pub fn polling_loop_with<S: State>(
 }
 
 /// Repeats `body` within a step, as a faster component sub-cycles. It gets the turn's number.
+///
+/// If a test of the state decides whether a turn changes it, differentiating it needs
+/// [`for_loop_with`].
 #[track_caller]
 pub fn for_loop<S: State>(turns: u64, initial: S, body: impl Fn(S, Traced) -> S) -> S {
-    while_loop(turns, initial, |_, taken| taken.lt(turns), body)
+    for_loop_with(Slopes::Unstated, turns, initial, body)
+}
+
+/// A [`for_loop`] that says which derivative is meant.
+#[track_caller]
+pub fn for_loop_with<S: State>(
+    slopes: Slopes,
+    turns: u64,
+    initial: S,
+    body: impl Fn(S, Traced) -> S,
+) -> S {
+    while_loop_with(slopes, turns, initial, |_, taken| taken.lt(turns), body)
 }
 
 /// Runs one branch or the other, by a single boolean.
@@ -243,7 +263,7 @@ pub(crate) fn custom_as<X: State, Y: State>(
     let forward = block(&x_types, |params| flatten(y.insert(forward(refill(&x, params)))));
     let y = y.expect("the function was traced");
     let y_types = types(&flatten(&y));
-    let reverse = repeating_block(&[&x_types[..], &y_types, &y_types].concat(), |params| {
+    let reverse = repeating_block(1, &[&x_types[..], &y_types, &y_types].concat(), |params| {
         let (given, rest) = params.split_at(x_types.len());
         let (results, cotangents) = rest.split_at(y_types.len());
         let back = || reverse(refill(&x, given), refill(&y, results), refill(&y, cotangents));

@@ -96,8 +96,8 @@ class Comm:
         """Like `dup`, with a promise that lets memory be planned for a total, not for every room.
 
         In one step this rank sends at most so many elements on it, in all its messages together,
-        and receives at most so many. Each collective call on it has such an allowance of its own.
-        A step that breaks the promise fails the job.
+        and receives at most so many. Each `alltoall_first` has such an allowance of
+        its own, and other collectives need none. A step that breaks the promise fails the job.
         """
         if operator.index(elements) < 0:
             raise ValueError(f"a bound on messages cannot be negative, as {elements} is")

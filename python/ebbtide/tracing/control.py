@@ -98,17 +98,32 @@ def while_loop(
     If `go_on` rests on state that has a derivative, say that you mean this with `slopes="turns"`.
     To solve an equation, use `fixed_point`, whose slopes are right from any start.
     """
-    if slopes not in (None, "turns"):
-        refuse(f'`slopes` can only be "turns", not {slopes!r}. For an equation, use `fixed_point`')
-    return _repeat(go_on, body, state, most, counts=False, means_turns=slopes is not None)
+    return _repeat(go_on, body, state, most, counts=False, means_turns=_means_turns(slopes))
 
 
-def for_loop(body: Callable[[State, Array], State], state: State, turns: int) -> State:
+def for_loop(
+    body: Callable[[State, Array], State],
+    state: State,
+    turns: int,
+    *,
+    slopes: Literal["turns"] | None = None,
+) -> State:
     """Repeats `state = body(state, turn)` within a step, as a faster component sub-cycles.
 
     A Python `for` does the same, but traces and compiles the body once for each turn.
+    If a test of the state decides whether a turn changes it, as in a bisection or at dry cells,
+    `slopes` is needed as for a `while_loop`.
     """
-    return _repeat(lambda _, turn: turn < turns, body, state, turns, counts=True)
+    means_turns = _means_turns(slopes)
+    return _repeat(
+        lambda _, turn: turn < turns, body, state, turns, counts=True, means_turns=means_turns
+    )
+
+
+def _means_turns(slopes: str | None) -> bool:
+    if slopes not in (None, "turns"):
+        refuse(f'`slopes` can only be "turns", not {slopes!r}. For an equation, use `fixed_point`')
+    return slopes is not None
 
 
 def _repeat(

@@ -47,6 +47,7 @@ def tridiagonal(lower: Any, diagonal: Any, upper: Any, rhs: Any, axis: int = 0) 
     """Solves tridiagonal systems along an axis of `rhs`, without pivoting.
 
     The three bands broadcast to `rhs`. The first `lower` and the last `upper` are not used.
+    A system that needs pivoting gives NaN, which fails the job unless it is masked.
     """
     note_position("a stencil")
     return _native.tridiagonal((lower, diagonal, upper, rhs), axis)

@@ -10,10 +10,12 @@ mod channels;
 mod closures;
 mod poles;
 mod roots;
+mod slopes;
 
 pub use channels::Channels;
 pub use closures::check_rules;
 pub use poles::{is_logarithm, pole};
+pub use slopes::check_slopes;
 
 use crate::Hoisted;
 use crate::emit::Emitter;

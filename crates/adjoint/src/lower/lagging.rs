@@ -43,6 +43,25 @@ pub fn makes_choices(rank: &Hoisted) -> bool {
     insts.any(|inst| crate::contains(inst, &is_choice)) || !wild_contexts(rank).is_empty()
 }
 
+/// Whether a receive from any source may still be open when the rank next communicates, or when its
+/// block ends. Every round that closes while the rank waits, even for a sum, may then match it.
+pub fn leaves_choices_open(rank: &Hoisted) -> bool {
+    fn search(block: &Block, wild: &FxHashSet<Context>) -> bool {
+        let mut calls = block.insts.iter().filter(|inst| crate::communicates(inst)).peekable();
+        while let Some(Inst { op, outs, .. }) = calls.next() {
+            let is_wild = matches!(op, Op::Post { channel, .. } if wild.contains(&channel.context));
+            let awaits = |next: &&Inst| matches!(next.op, Op::Wait(_)) && next.args == *outs;
+            if is_wild && !calls.peek().is_some_and(awaits)
+                || op.blocks().any(|nested| search(nested, wild))
+            {
+                return true;
+            }
+        }
+        false
+    }
+    search(&rank.main, &wild_contexts(rank))
+}
+
 /// The contexts in which a receive may be from any source, or have any tag.
 fn wild_contexts(Hoisted { emitter, main, .. }: &Hoisted) -> FxHashSet<Context> {
     let mut wild = FxHashSet::default();
@@ -132,7 +151,7 @@ fn keeps_order_of_writes(step: &Block, is_late: &[bool]) -> bool {
 fn what_can_wait(
     step: &Block,
     pending: &FxHashSet<Value>,
-    Sums { after_choices, loose }: &Sums,
+    Sums { after_choices, beside_open_choices, loose }: &Sums,
 ) -> FxHashSet<usize> {
     let mut urgent = FxHashSet::from_iter(step.results.iter().copied());
     let (mut can_wait, mut earliest_to_follow) = (FxHashSet::default(), u8::MAX);
@@ -142,7 +161,7 @@ fn what_can_wait(
         if let Op::FinishSum { context } = inst.op
             && !is_urgent
             && !loose.contains(&context)
-            && !(messages_follow && after_choices.contains(&context))
+            && !((messages_follow || *beside_open_choices) && after_choices.contains(&context))
         {
             can_wait.insert(at);
         } else if is_urgent || crate::communicates(inst) {

@@ -6,7 +6,7 @@
 mod lagging;
 mod renumber;
 
-pub use lagging::{lag, makes_choices, sums_after_choices};
+pub use lagging::{lag, leaves_choices_open, makes_choices, sums_after_choices};
 pub use renumber::renumber;
 
 use crate::emit::{Emitter, Hoisted, Names};

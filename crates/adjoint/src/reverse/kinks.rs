@@ -18,6 +18,9 @@ const MASK_DEPTH: usize = 64;
 /// How many operations of a later phase are repeated to find a mask.
 const STEADY_DEPTH: usize = 8;
 
+/// How many products back a factor's zeros are looked for.
+const FACTOR_DEPTH: usize = 4;
+
 /// A phase that has been reversed already, where a fixed value may yet be masked.
 pub struct Later {
     position: usize,
@@ -52,10 +55,19 @@ pub struct Kinks<'a> {
     users: FxHashMap<Value, Vec<User<'a>>>,
     /// How later phases make their values. `None` is from their state.
     makers: FxHashMap<Value, Option<&'a Inst>>,
-    masks: FxHashMap<Value, Mask>,
+    masks: FxHashMap<(Value, Discards), Mask>,
 }
 
-/// The cells of a value that no `where` or trim throws away. `None` is all of them.
+/// What counts as throwing a cell away.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Discards {
+    /// A `where` or a trim.
+    Selections,
+    /// Also an extreme that strictly passes it over, and a factor of zero that does not move.
+    All,
+}
+
+/// The cells of a value that nothing throws away. `None` is all of them.
 type Mask = Option<Value>;
 
 impl<'a> Kinks<'a> {
@@ -128,7 +140,7 @@ impl<'a> Reverser<'a> {
             conditions.push(self.e.with_number(Equal, self.primal.of(x), 0.0));
         }
         if let [x] = *zeros {
-            let used = self.mask(y, kinks, MASK_DEPTH);
+            let used = self.mask(y, Discards::All, kinks, MASK_DEPTH);
             self.meet_zero(x, y, &conditions, used);
             conditions.extend(self.varying_cells(x));
         }
@@ -147,7 +159,7 @@ impl<'a> Reverser<'a> {
         mut tests: Vec<Value>,
         kinks: &mut Kinks<'a>,
     ) -> Value {
-        tests.extend(self.mask(y, kinks, MASK_DEPTH));
+        tests.extend(self.mask(y, Discards::Selections, kinks, MASK_DEPTH));
         tests.into_iter().reduce(|a, b| self.e.binary(And, a, b)).expect("there is a test")
     }
 
@@ -169,15 +181,15 @@ impl<'a> Reverser<'a> {
     }
 
     /// The result broadcasts to the value.
-    fn mask(&mut self, value: Value, kinks: &mut Kinks<'a>, depth: usize) -> Mask {
-        if let Some(&known) = kinks.masks.get(&value) {
+    fn mask(&mut self, value: Value, by: Discards, kinks: &mut Kinks<'a>, depth: usize) -> Mask {
+        if let Some(&known) = kinks.masks.get(&(value, by)) {
             return known;
         }
         let mut mask = None;
         for user in kinks.users(value) {
             let used = match user {
                 Some((inst, phase)) if !self.activity.inst(inst, phase) => continue,
-                Some((inst, _)) if depth > 0 => self.used_by(inst, value, kinks, depth - 1),
+                Some((inst, _)) if depth > 0 => self.used_by(inst, value, by, kinks, depth - 1),
                 _ => None,
             };
             mask = used.map(|used| mask.map_or(used, |mask| self.e.binary(Or, mask, used)));
@@ -185,17 +197,28 @@ impl<'a> Reverser<'a> {
                 break;
             }
         }
-        kinks.masks.insert(value, mask);
+        kinks.masks.insert((value, by), mask);
         mask
     }
 
-    fn used_by(&mut self, user: &Inst, value: Value, kinks: &mut Kinks<'a>, depth: usize) -> Mask {
+    fn used_by(
+        &mut self,
+        user: &Inst,
+        value: Value,
+        by: Discards,
+        kinks: &mut Kinks<'a>,
+        depth: usize,
+    ) -> Mask {
         let Inst { op, args, outs, .. } = user;
         let site = &self.e.tables.sites[user.site.line as usize];
         let is_marked = site.contains(ebbtide_ir::AS_OWN_KINKS) || site.ends_with(AS_POWER);
         let condition = (*op == Op::Select && (args[1] != args[2] || is_marked)).then(|| args[0]);
         let condition = condition.and_then(|x| self.at_hand(x, kinks, STEADY_DEPTH));
-        let mut beyond = |this: &mut Self| this.mask(outs[0], kinks, depth);
+        let counted = (by == Discards::All).then(|| self.counted(user, value, kinks)).flatten();
+        let mut beyond = |this: &mut Self| {
+            let masks = this.mask(outs[0], by, kinks, depth).into_iter().chain(counted);
+            masks.reduce(|a, b| this.e.binary(And, a, b))
+        };
         let shape = self.e.shape(value);
         let used = match op {
             Op::Select if let Some(condition) = condition => {
@@ -234,6 +257,49 @@ impl<'a> Reverser<'a> {
         }
         let used = self.e.broadcast(used, &self.e.shape(outs[0]));
         Some(self.e.unbroadcast(Reduction::Max, used, &shape))
+    }
+
+    /// The cells in which an extreme or a product does not hide a small change of its argument.
+    fn counted(
+        &mut self,
+        Inst { op, args, outs, .. }: &Inst,
+        value: Value,
+        kinks: &Kinks<'a>,
+    ) -> Mask {
+        let other = args.iter().copied().find(|&arg| arg != value);
+        let (is_max, other) = match op {
+            Op::Binary(Mul) => {
+                let is_still = self.still_zeros(other?, kinks, FACTOR_DEPTH)?;
+                return Some(self.e.unary(Not, is_still));
+            }
+            Op::Binary(f @ (Min | Max)) => (*f == Max, other?),
+            Op::Reduce { kind: kind @ (Reduction::Min | Reduction::Max), .. } => {
+                (*kind == Reduction::Max, outs[0])
+            }
+            _ => return None,
+        };
+        let [own, other] = [value, other].map(|x| self.at_hand(x, kinks, STEADY_DEPTH));
+        let [lesser, greater] = if is_max { [own?, other?] } else { [other?, own?] };
+        let loses = self.e.binary(Less, lesser, greater);
+        Some(self.e.unary(Not, loses))
+    }
+
+    /// The cells of a factor that are zero, and stay so as the inputs change. `None` is none of them.
+    fn still_zeros(&mut self, x: Value, kinks: &Kinks<'a>, depth: usize) -> Option<Value> {
+        if self.e.literal(x).is_some_and(|number| number != 0.0) {
+            return None;
+        } else if !self.activity.varies(x) {
+            let x = self.at_hand(x, kinks, STEADY_DEPTH)?;
+            return Some(self.e.with_number(Equal, x, 0.0));
+        }
+        let Inst { op, args, .. } = self.definitions.get(&x).filter(|_| depth > 0)?;
+        let factors = match op {
+            Op::Binary(Mul) => &args[..],
+            Op::Binary(Div) | Op::Unary(Neg) => &args[..1],
+            _ => return None,
+        };
+        let zeros = factors.iter().filter_map(|&x| self.still_zeros(x, kinks, depth - 1));
+        Vec::from_iter(zeros).into_iter().reduce(|a, b| self.e.binary(Or, a, b))
     }
 
     /// A value of this phase or an earlier one, or one of a later phase that follows from those.

@@ -1,7 +1,7 @@
 //! What becomes of the infinite slope of a root at zero.
 //!
 //! A cotangent of zero must not drop it, since a square further on may have made that zero. So it
-//! always goes back, unless `where` discards the root, and fails the job if it reaches the gradient.
+//! always goes back, unless the model discards the root, and fails the job if it reaches the gradient.
 //! Masks and squares on the way drop it, as for a dry weir or a speed at rest.
 
 use super::Reverser;

@@ -183,8 +183,10 @@ fn solve(line: &[usize], bands: &[Vec<Number>; 3], x: &mut [Number], tape: &mut 
     for (k, &i) in line.iter().enumerate() {
         let lower = if k == 0 { zero } else { bands[0][i] };
         let upper = if k + 1 == line.len() { zero } else { bands[2][i] };
-        let p = binary(Binary::Div, 1.0.into(), less_product(bands[1][i], lower, c, tape), tape);
+        let divisor = less_product(bands[1][i], lower, c, tape);
+        let mut p = binary(Binary::Div, 1.0.into(), divisor, tape);
         c = binary(Binary::Mul, upper, p, tape);
+        p.value = (c.value * ebbtide_ir::PIVOT_GUARD).mul_add(0.0, p.value);
         d = binary(Binary::Mul, less_product(x[i], lower, d, tape), p, tape);
         x[i] = d;
         ratios.push(c);

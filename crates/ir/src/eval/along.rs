@@ -259,7 +259,9 @@ fn solve(systems: &Systems, out: &mut [f64], args: [&[f64]; 4]) {
                     let lower = if k == 0 { 0.0 } else { lower[l] };
                     let upper = if k + 1 == along.len { 0.0 } else { upper[u] };
                     let p = 1.0 / (-lower).mul_add(c[j], diagonal[m]);
-                    (c[j], d[j]) = (upper * p, times(minus_times(rhs[i], lower, d[j]), p));
+                    c[j] = upper * p;
+                    let p = if scaled { p } else { (c[j] * crate::PIVOT_GUARD).mul_add(0.0, p) };
+                    d[j] = times(minus_times(rhs[i], lower, d[j]), p);
                     (ratios[k * width + j], out[i]) = (c[j], d[j]);
                 }
             }

@@ -223,14 +223,20 @@ impl Column {
     pub fn tridiagonal(
         &mut self,
         [lower, diagonal, upper, rhs]: [usize; 4],
-        scaled: bool,
+        guard: Option<usize>,
         layers: usize,
     ) -> usize {
-        let zero = self.zero();
+        let (zero, scaled) = (self.zero(), guard.is_none());
         let lower = self.in_layers([1, layers as i32], lower, zero, layers);
         let upper = self.in_layers([0, layers as i32 - 1], upper, zero, layers);
-        let pivot = self.push(Action::Pivot, &[lower, diagonal, upper], layers);
+        let mut pivot = self.push(Action::Pivot, &[lower, diagonal, upper], layers);
         let factor = self.binary(Binary::Mul, upper, pivot);
+        if let Some(index) = guard {
+            let guard = self.push(Action::Number(index), &[], 1);
+            let grown = self.binary(Binary::Mul, factor, guard);
+            let add = Pointwise::MulAdd { negates_product: false, negates_addend: false, scaled };
+            pivot = self.elementwise(Action::Pointwise(add), &[grown, zero, pivot]);
+        }
         let value = self.push(Action::Eliminate { scaled }, &[lower, pivot, rhs], layers);
         self.push(Action::Substitute { scaled }, &[factor, value], layers)
     }

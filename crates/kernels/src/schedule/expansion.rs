@@ -143,7 +143,7 @@ impl Expansion<'_> {
             Kind::Cumsum { reverse } => {
                 column.push(Action::Cumsum { reverse }, &args[..node.args.len()], layers)
             }
-            Kind::Tridiagonal { scaled } => column.tridiagonal(args, scaled, layers),
+            Kind::Tridiagonal { guard } => column.tridiagonal(args, guard, layers),
         };
         Some(Made { step, is_clean, is_wild })
     }

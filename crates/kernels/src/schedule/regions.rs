@@ -64,7 +64,7 @@ fn supports(graph: &Graph, signless: &[bool]) -> Vec<Option<Bounds>> {
             }
             Kind::Copy | Kind::Sum | Kind::Cumsum { .. } => of(0),
             Kind::Window { offset, .. } => of(0).map(|cells| cells.moved(opposite(offset))),
-            Kind::Tridiagonal { scaled: true } => of(3),
+            Kind::Tridiagonal { guard: None } => of(3),
             Kind::SetLayer { .. } => hull(of(0), of(1)),
             Kind::Pointwise(Pointwise::Select) => hull(of(1), of(2)),
             Kind::Pointwise(Pointwise::Unary(Unary::Neg)) if signless[id] => of(0),

@@ -7,7 +7,7 @@ use crate::{Traced, arange, select};
 use ebbtide_ir::{DType, Op, Reduction, ShapeText};
 
 /// Solves tridiagonal systems along an axis of `rhs`, to which the three bands broadcast. The
-/// first `lower` and the last `upper` are not used.
+/// first `lower` and the last `upper` are not used. A system that needs pivoting gives NaN.
 #[track_caller]
 pub fn tridiagonal(
     lower: impl Into<Traced>,

@@ -341,7 +341,10 @@ impl Comm {
         let (ty, size) = (x.ty(), self.size);
         let fits = ty.shape.len() >= 2 && ty.shape[0] == size && *counts.shape() == [size];
         ensure!(fits, Shape, "expected rows and a count for each of {size} ranks, not {ty}");
-        let call = self.collective(format!("alltoall of up to {ty}"));
+        // The turns of the loops around it are calls of their own, in one context.
+        let turns = trace::with(|recorder| recorder.turns);
+        let bound = self.bound.map(|elements| elements.saturating_mul(turns as usize));
+        let call = Comm { bound, ..self.collective(format!("alltoall of up to {ty}")) };
         let row: usize = ty.shape[2..].iter().product();
         for rank in 0..size {
             call.send_first(x.get(index![rank]), counts.get(index![rank]) * row, rank, 0);

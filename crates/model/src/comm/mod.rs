@@ -198,14 +198,15 @@ impl Comm {
     /// A communicator of the same ranks whose messages never meet this one's.
     #[track_caller]
     pub fn dup(&self) -> Comm {
-        self.collective("dup".into()).registered()
+        Comm { bound: self.bound, ..self.collective("dup".into()) }.registered()
     }
 
     /// Like [`dup`](Self::dup), with a promise: in one step this rank sends at most so many elements
     /// on it, in all its messages together, and receives at most so many. Memory is planned for that,
     /// and not for every message at its full size. A step that breaks the promise fails the job.
     ///
-    /// Each collective call on it has such an allowance of its own. Ranks may give different bounds.
+    /// Each call of [`alltoall_first`](Self::alltoall_first) on it has such an allowance of its own,
+    /// and other collectives need none. Ranks may give different bounds.
     #[track_caller]
     pub fn bounded(&self, elements: usize) -> Comm {
         Comm { bound: Some(elements), ..self.collective("bounded".into()) }.registered()
@@ -260,7 +261,8 @@ impl Comm {
         let (id, recurring) = (self.next_call(), derive(self.context, &call));
         agree(self.id, call);
         teams::note_use(self);
-        Comm { id, context: id, recurring, ..self.clone() }
+        // Its messages fill their rooms, so a bound would save no memory.
+        Comm { id, context: id, recurring, bound: None, ..self.clone() }
     }
 
     /// Moves a non-blocking call to its shared context, so that its request can take the place of

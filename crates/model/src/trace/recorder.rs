@@ -50,6 +50,8 @@ pub(crate) struct Recorder {
     pub coasts: Vec<[usize; 2]>,
     /// How many of the open blocks may run several times within a step.
     pub repeating: usize,
+    /// The most turns that those loops take together.
+    pub turns: u64,
     /// Whether the model stopped for something that a rank not yet traced will say.
     pub stalled: bool,
     /// Tells this trace's handles from any other's.
@@ -88,6 +90,7 @@ impl Recorder {
             tie_counts: Default::default(),
             coasts: Vec::new(),
             repeating: 0,
+            turns: 1,
             stalled: false,
             serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             caller: None,

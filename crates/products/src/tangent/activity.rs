@@ -32,6 +32,8 @@ type Edges = Vec<(Node, Node)>;
 
 pub struct Activity {
     varied: FxHashSet<Node>,
+    /// Those that lead to a result, whether or not they vary.
+    useful: FxHashSet<Node>,
     nodes: FxHashSet<Node>,
     /// The contexts in which some tag is traced or `ANY`, so that tags tell nothing apart.
     untagged: FxHashSet<Context>,
@@ -62,8 +64,8 @@ impl Activity {
         let paths: Vec<_> = ranks.par_iter().enumerate().map(flow).collect();
         let edges = || paths.iter().flat_map(|paths| &paths.edges).copied();
         let varied = reached(edges().collect(), Node::Direction);
-        let back = edges().filter(|(from, _)| varied.contains(from)).map(|(from, to)| (to, from));
-        let mut nodes = reached(back.collect(), Node::Results);
+        let useful = reached(edges().map(|(from, to)| (to, from)).collect(), Node::Results);
+        let mut nodes = &varied & &useful;
 
         let mut functions = paths.iter().flat_map(|paths| &paths.functions);
         if let Some((_, site)) = functions.find(|(function, _)| nodes.contains(function)) {
@@ -81,6 +83,7 @@ impl Activity {
             has_extremes_over_ranks,
             widened: nodes.iter().filter_map(context).collect(),
             varied,
+            useful,
             nodes,
             untagged,
         })
@@ -93,6 +96,11 @@ impl Activity {
     /// Whether a value varies with the direction, though it may lead to no result.
     pub fn varies(&self, rank: usize, value: Value) -> bool {
         self.varied.contains(&Node::Value(rank as u32, value))
+    }
+
+    /// Whether a value leads to a result, though it may not vary.
+    pub fn matters(&self, rank: usize, value: Value) -> bool {
+        self.useful.contains(&Node::Value(rank as u32, value))
     }
 
     /// Whether this is a part of one of the library's solvers, and some rank needs its tangent.

@@ -4,7 +4,7 @@ use super::{Forward, Purpose, picked};
 use crate::Error;
 use ebbtide_adjoint::tests_state;
 use ebbtide_ir::elementwise::Writer as _;
-use ebbtide_ir::{Block, Inst, Op, Unary};
+use ebbtide_ir::{Block, Inst, Op, Slopes, Unary};
 
 impl Forward<'_> {
     pub fn looped(&mut self, inst: &Inst, old: &Block) -> Result<(), Error> {
@@ -16,7 +16,8 @@ impl Forward<'_> {
         args.extend(firsts.into_iter().map(|first| self.tangent_or_zeros(first)));
         let body = self.with_tangents(old, &state, &nexts)?.into();
         let op = match inst.op {
-            Op::Repeat { most, slopes, .. } => Op::Repeat { most, body, slopes },
+            // The model's loop has been asked. The tests that its tangent adds are no solver's.
+            Op::Repeat { most, .. } => Op::Repeat { most, body, slopes: Slopes::Turns },
             Op::TimeLoop { steps, stride, .. } => Op::TimeLoop { steps, stride, body },
             _ => unreachable!("it is a loop"),
         };

@@ -76,8 +76,11 @@ pub fn tangent(
         });
         let activity = &Activity::new(ranks, along, is_second)?;
         let mains = Vec::from_iter(ranks.iter().map(|rank| (&rank.main, &rank.tables)));
-        let is_active = |rank, value| activity.value(rank, value);
-        ebbtide_adjoint::check_loops(&mains, is_active, |rank, x| activity.varies(rank, x))?;
+        // The side on which a sign leaves zero is no slope.
+        let plain = is_second.then(|| Activity::new(ranks, along, false)).transpose()?;
+        let plain = plain.as_ref().unwrap_or(activity);
+        let varies = |rank, value| plain.varies(rank, value);
+        ebbtide_adjoint::check_loops(&mains, varies, |rank, x| plain.matters(rank, x))?;
         let has_roots = roots::may_move(ranks, activity);
         let minds_kinks = is_second && kinks::may_occur(ranks, activity);
         let verdicts =

@@ -38,7 +38,8 @@ impl Forward<'_> {
             self.rest_power(inst, tangent);
         }
         let hides = match inst.op {
-            Op::Binary(Mul) if args.iter().any(|x| self.literals.contains_key(x)) => false,
+            // A zero that does not move is a mask.
+            Op::Binary(Mul) if args.iter().any(|&x| self.tangent(x).is_none()) => false,
             Op::Binary(Mul) => !self.is_square_of_residuals(inst),
             Op::Reduce { kind, .. } => kind == Reduction::Product,
             _ => matches!(inst.op, Op::Unary(Abs) | Op::Tridiagonal { .. }),

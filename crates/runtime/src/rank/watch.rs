@@ -230,7 +230,12 @@ impl Machine {
                 let birth = trace(block, args, &self.tables, |nth, cell| !old.has(nth, cell))?;
                 let (name, cell) =
                     (birth.inst.op.name(), local(birth.inst, birth.cell).unwrap_or_default());
-                Some((format!("`{name}` in {whose} gave {}{cell}", birth.value), birth.inst.site))
+                let why = match birth.inst.op {
+                    Op::Tridiagonal { .. } => ", since its matrix is singular or needs pivoting",
+                    _ => "",
+                };
+                let value = birth.value;
+                Some((format!("`{name}` in {whose} gave {value}{cell}{why}"), birth.inst.site))
             }
         }
     }

@@ -1,96 +1,10 @@
-//! Finds the loops whose turns may be a way to solve an equation, and not the physics.
-//!
-//! No program shows which is meant, and the slopes differ, so such a loop must state its
-//! [`Slopes`]. See journal/slopes-of-loops.md.
+//! What a value rests on, through branches, loops and messages.
 
-use crate::Error;
-use ebbtide_ir::{Block, Channel, Context, Inst, Op, Slopes, Tables, Value};
+use ebbtide_ir::{Block, Channel, Context, Inst, Op, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::cell::LazyCell;
-
-/// Refuses a loop with active state and unstated slopes, if its test rests on state that varies with
-/// the inputs: its own, or through a message that of any rank's inner loop. That state need not be
-/// active, since a residual may serve only the test.
-pub fn check_loops(
-    ranks: &[(&Block, &Tables)],
-    is_active: impl Fn(usize, Value) -> bool,
-    varies: impl Fn(usize, Value) -> bool,
-) -> Result<(), Error> {
-    let mut loops = Vec::new();
-    for (rank, (main, _)) in ranks.iter().enumerate() {
-        main.visit(&mut |inst| {
-            if let Op::Repeat { body, slopes, .. } = &inst.op
-                && body.params.iter().any(|&x| varies(rank, x))
-            {
-                loops.push((rank, inst, &**body, *slopes));
-            }
-        });
-    }
-    let of_all_ranks = LazyCell::new(|| {
-        let mut sources = Sources::default();
-        for (rank, (main, _)) in ranks.iter().enumerate() {
-            sources.rank = rank;
-            sources.block(main, &[]);
-        }
-        sources
-    });
-    let rests_on_state = |messages: Vec<Node>| {
-        let found = of_all_ranks.behind(messages);
-        loops.iter().any(|&(rank, _, body, _)| has_state(&found, rank, body, |x| varies(rank, x)))
-    };
-    for &(rank, inst, body, _) in loops.iter().filter(|it| it.3 == Slopes::Unstated) {
-        if !body.params.iter().any(|&x| is_active(rank, x)) {
-            continue;
-        }
-        let tested = tested(rank, body);
-        let messages = Vec::from_iter(tested.iter().copied().filter(Node::is_shared));
-        // New state that no turn changes is made before the loop, and so is its part of the test.
-        let (outer, state) = (body.captures(), body.params.iter().zip(&body.results));
-        let mut fixed =
-            state.skip(1).filter(|&(&old, new)| varies(rank, old) && outer.contains(new));
-        let is_tested = |(_, &new): (&Value, &Value)| {
-            of_all_ranks.behind(tested.iter().copied().collect()).contains(&Node::Value(rank, new))
-        };
-        if has_state(&tested, rank, body, |x| varies(rank, x))
-            || fixed.any(is_tested)
-            || !messages.is_empty() && rests_on_state(messages)
-        {
-            let site = ranks[rank].1.sites[inst.site.line as usize].clone();
-            return Err(Error::UnstatedSlopes { site });
-        }
-    }
-    Ok(())
-}
-
-/// Whether a loop's test rests on a part of its state that varies, or on a payload, which may hold one.
-pub fn tests_state(body: &Block, varies: impl Fn(Value) -> bool) -> bool {
-    let tested = tested(0, body);
-    has_state(&tested, 0, body, varies)
-        || tested.iter().any(|node| matches!(node, Node::Message(Part::Payload, ..)))
-}
-
-/// All that a loop's test rests on within its body, in any turn.
-fn tested(rank: usize, body: &Block) -> FxHashSet<Node> {
-    let mut sources = Sources { rank, ..Sources::default() };
-    sources.pairs(&body.params[1..], &body.results[1..]);
-    sources.block(body, &[]);
-    sources.behind(vec![Node::Value(rank, body.results[0])])
-}
-
-/// A test sees the new state, which need not be made from the old.
-fn has_state(
-    nodes: &FxHashSet<Node>,
-    rank: usize,
-    body: &Block,
-    varies: impl Fn(Value) -> bool,
-) -> bool {
-    let has = |value| nodes.contains(&Node::Value(rank, value));
-    let mut state = body.params.iter().zip(&body.results).skip(1);
-    state.any(|(&old, &new)| varies(old) && (has(old) || has(new)))
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Node {
+pub enum Node {
     Value(usize, Value),
     /// Of those that are sent with a known tag, with a traced one, or with any at all.
     Message(Part, Context, Option<Option<u32>>),
@@ -98,14 +12,14 @@ enum Node {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Part {
+pub enum Part {
     Payload,
     /// Its source, tag and count.
     Envelope,
 }
 
 impl Node {
-    fn is_shared(&self) -> bool {
+    pub fn is_shared(&self) -> bool {
         !matches!(self, Self::Value(..))
     }
 
@@ -120,13 +34,30 @@ impl Node {
 
 /// What each node is made from, or chosen by, but for what `stop_gradient` hides.
 #[derive(Default)]
-struct Sources {
+pub struct Sources {
     of: FxHashMap<Node, Vec<Node>>,
     /// That of the block which is being added.
     rank: usize,
 }
 
 impl Sources {
+    pub fn of_ranks(ranks: &[(&Block, &Tables)]) -> Self {
+        let mut sources = Self::default();
+        for (rank, (main, _)) in ranks.iter().enumerate() {
+            sources.rank = rank;
+            sources.block(main, &[]);
+        }
+        sources
+    }
+
+    /// Within an inner loop's body, in any turn.
+    pub fn of_turns(rank: usize, body: &Block) -> Self {
+        let mut sources = Self { rank, ..Self::default() };
+        sources.pairs(&body.params[1..], &body.results[1..]);
+        sources.block(body, &[]);
+        sources
+    }
+
     /// The `conditions` decide whether it runs.
     fn block(&mut self, block: &Block, conditions: &[Value]) {
         block.insts.iter().for_each(|inst| self.inst(inst, conditions));
@@ -196,7 +127,7 @@ impl Sources {
         values.iter().zip(sources).for_each(|(&value, &source)| self.each(&[value], &[source]));
     }
 
-    fn behind(&self, mut open: Vec<Node>) -> FxHashSet<Node> {
+    pub fn behind(&self, mut open: Vec<Node>) -> FxHashSet<Node> {
         let mut found = FxHashSet::from_iter(open.iter().copied());
         while let Some(node) = open.pop() {
             open.extend(self.of.get(&node).into_iter().flatten().filter(|&&x| found.insert(x)));

@@ -1,0 +1,45 @@
+"""A tridiagonal solve is right, or fails by name."""
+
+import numpy as np
+import pytest
+
+import ebbtide as eb
+
+FORCE = np.sin(np.arange(20.0)) + 0.3
+STANDING = 2 - 2**0.5  # The third leading minor is zero there.
+
+
+def wave(comm, inputs):
+    """The misfit sees only cells that lie past the small pivot."""
+    force = inputs["force"][...][:, None, None] * eb.ones((2, 9))
+    eb.add_misfit(eb.tridiagonal(1.0, inputs["k2"] - 2, 1.0, force)[10:] ** 2 / 18)
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("k2", [-0.5, 0.3, *(STANDING + 10.0 ** -np.arange(2, 7))])
+def test_a_matrix_need_not_be_dominant(gradient, k2, interpret):
+    matrix = (k2 - 2) * np.eye(20) + np.eye(20, k=1) + np.eye(20, k=-1)
+    seen = np.linalg.solve(matrix, FORCE) * (np.arange(20) >= 10)
+    inputs = {"k2": k2, "force": FORCE}
+    found = gradient(wave, inputs, wrt="force", ranks=1, interpret=interpret)
+    assert found.misfit == pytest.approx(seen @ seen, rel=1e-8)
+    np.testing.assert_allclose(found.gradient["force"], 2 * np.linalg.solve(matrix, seen), 0, 1e-6)
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("k2", [STANDING, STANDING + 1e-12, STANDING - 1e-8])
+def test_one_that_needs_pivoting_fails(gradient, k2, interpret):
+    with pytest.raises(eb.RunError, match=r"test_pivots\.py.*needs pivoting"):
+        gradient(wave, {"k2": k2, "force": FORCE}, wrt="force", ranks=1, interpret=interpret)
+
+
+def test_a_layer_may_vanish(gradient):
+    thickness = np.array([1.0, 1e-12, 1.0])
+
+    def mixing(comm, inputs):
+        above, below = np.array([0, 1, 1]) / thickness, np.array([1, 1, 0]) / thickness
+        mixed = eb.tridiagonal(-above, 1 + above + below, -below, inputs["c"][...])
+        eb.add_misfit(mixed * thickness)
+
+    found = gradient(mixing, {"c": np.ones(3)}, wrt="c", ranks=1, interpret=True)
+    np.testing.assert_allclose(found.gradient["c"], thickness, rtol=1e-9)
