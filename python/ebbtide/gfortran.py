@@ -29,6 +29,9 @@ FIRST_UNIT = 9000
 FIXED = ".f", ".for", ".f77", ".ftn"
 MODULE = re.compile(rb"^\s*module\s+(\w+)\s*(?:$|[!;])", re.IGNORECASE | re.MULTILINE)
 TEXT_OR_COMMENT = re.compile(rb"'[^']*'|\"[^\"]*\"|!.*")
+NAME = re.compile(rb"\w+")
+INCLUDED = re.compile(rb"^[#\s]*include\s*['\"<](.+?)['\">]", re.IGNORECASE | re.MULTILINE)
+MPI_REAL = re.compile(rb"\bmpi_real4?\b", re.IGNORECASE)
 #: Larger files are linked into the program's folder, and not copied.
 MOST_COPIED = 1 << 26
 #: For compiling one file, and for the run.
@@ -40,7 +43,8 @@ class NotCompared(Exception):
 
 
 def compare(model: Model, inputs: Source, **options: Any) -> str:
-    """As JSON, the worst relative difference on one rank, or why there was no comparison."""
+    """As JSON, the worst relative difference on one rank with the expressions that were passed
+    over, or why there was no comparison."""
     try:
         # MPI's wrapper only adds its library.
         if not (compiler := shutil.which("mpif90") or shutil.which("gfortran")):
@@ -60,7 +64,8 @@ def compare(model: Model, inputs: Source, **options: Any) -> str:
             work = Path(name)
             _build(probe, compiler, work)
             _run(probe, outputs, work)
-            return json.dumps(max(_difference(x, outputs, _file(probe, x, work)) for x in looked))
+            worst = max(_difference(x, outputs, _file(probe, x, work)) for x in looked)
+            return json.dumps([worst, [*probe.passed_over]])
     except (NotCompared, Error, OSError, subprocess.TimeoutExpired) as why:
         return json.dumps(str(why))
 
@@ -116,6 +121,22 @@ def _require_own_lines(probe: Probe, file: str, lines: list[bytes]) -> None:
                 raise NotCompared(f"the time loop shares {site} with another statement")
 
 
+def _with_promoted_datatypes(lines: list[bytes], is_fixed: bool, folders: list[Any]) -> list[bytes]:
+    """The compiler's flag widens the program's reals, but not those of MPI's library."""
+    names = {os.fsdecode(name) for name in INCLUDED.findall(b"\n".join(lines))} - {"mpif.h"}
+    for path in (Path(folder, name) for name in names for folder in folders):
+        if path.is_file() and MPI_REAL.search(path.read_bytes()):
+            raise NotCompared(f"{path.name} has MPI_REAL, which cannot be promoted there")
+
+    def promoted(line: bytes) -> bytes:
+        new = MPI_REAL.sub(b"mpi_real8", line)
+        # In fixed form a line may not grow, and its blanks mean nothing.
+        grown = len(new) - len(line) if is_fixed else 0
+        return new[:6] + new[6:].replace(b" ", b"", grown)
+
+    return [*map(promoted, lines)]
+
+
 def _build(probe: Probe, compiler: str, work: Path) -> None:
     source, added = probe.source, _insertions(probe)
     macros, includes, fixed, line_length, promotes = source.flags
@@ -130,6 +151,8 @@ def _build(probe: Probe, compiler: str, work: Path) -> None:
         is_fixed = path.suffix.lower() in FIXED if fixed is None else fixed
         lines = path.read_bytes().removesuffix(b"\n").split(b"\n")
         _require_own_lines(probe, path.name, lines)
+        if promotes:
+            lines = _with_promoted_datatypes(lines, is_fixed, [path.parent, *includes])
         with (copy := work / f"{nth}_{path.name}").open("wb") as file:
             for before, text in enumerate([*lines, b""]):
                 for statement in added.get((path.name, before), ()):
@@ -138,7 +161,10 @@ def _build(probe: Probe, compiler: str, work: Path) -> None:
         # Until a module is built, this hides any that an earlier build left beside the sources.
         for module in MODULE.findall(b"\n".join(lines)):
             (work / f"{module.decode().lower()}.mod").touch()
-        has_macros = macros or any(text.lstrip().startswith(b"#") for text in lines)
+        code = (x for x in lines if not (is_fixed and x.startswith((b"c", b"C", b"*"))))
+        names = {name.decode() for x in code for name in NAME.findall(TEXT_OR_COMMENT.sub(b"", x))}
+        has_macros = any(re.split("[=(]", x)[0] in names for x in macros)
+        has_macros |= any(text.lstrip().startswith(b"#") for text in lines)
         words = ["-x", "f95-cpp-input" if has_macros else "f95"]
         words += ["-ffixed-form" if is_fixed else "-ffree-form"]
         words += [f"-I{Path(folder).resolve()}" for folder in (path.parent, *includes)]

@@ -9,6 +9,7 @@ import tank
 import xarray as xr
 
 import ebbtide as eb
+from ebbtide import gfortran
 
 PHYSICS = """
 module physics
@@ -363,3 +364,136 @@ def test_a_program_reads_netcdf_as_the_library_gives_it(tmp_path):
     (tmp_path / "in.nc").write_text("not NetCDF")
     with pytest.raises(eb.TraceError, match=r"reader\.f90:8.*Unknown file format"):
         eb.trace(model, {}, ranks=1)
+
+
+def at_the_end(folder, text, hook, name="t.f90", **options):
+    (folder / name).write_text(text)
+    source = eb.Fortran(folder / name, defines=options.pop("defines", None))
+
+    def model(comm, inputs):
+        source.run(comm, end=hook, **options)
+
+    eb.trace(model, {}, ranks=1)
+
+
+def test_macros_that_are_truths_switch_and_plain_files_meet_no_preprocessor(tmp_path):
+    seen = []
+    text = "k = 0\n#if DRAG\nk = k + 1\n#endif\n#ifdef WIND\nk = k + 10\n#endif\nend\n"
+    for each in text, "k = 0 ! DRAG \\\nk = 1\nend\n", "k = DRAG\nend\n":
+        defines = {"DRAG": True, "WIND": np.False_}
+        at_the_end(tmp_path, each, lambda v: seen.append(v["k"]), defines=defines)
+    assert seen == [1, 1, 1]
+    with pytest.raises(eb.InputError, match="`DRAG` must be"):
+        at_the_end(tmp_path, text, print, defines={"DRAG": None})
+
+
+def test_a_change_to_what_a_hook_has_read_reaches_the_program_or_is_refused(tmp_path):
+    text = "type box; real(8) :: s = 1, z(2) = 1; end type\ntype(box) b\nreal(8) :: m(3) = 1\nend"
+    for hook in (
+        lambda v: v["m"].__setitem__(0, 0),
+        lambda v: v["b"].__setitem__("s", 0),
+        lambda v: v["b"]["z"].fill(0),
+    ):
+        with pytest.raises(eb.TraceError, match="only a copy"):
+            at_the_end(tmp_path, text, hook)
+
+    def give_back(variables):
+        variables["m"] *= 2
+        (box := variables["b"])["z"][0] = 5
+        variables["b%z"] = box["z"]
+        assert variables["sum(m) + sum(b%z)"] == 12
+
+    at_the_end(tmp_path, text, give_back)
+
+
+def test_a_hook_gives_the_bounds_that_an_omitted_routine_may_have_chosen(tmp_path):
+    text = "real(8), allocatable :: z(:)\ncall o()\ncontains\nsubroutine o\nallocate (z({}2))"
+    text += "\nend subroutine\nend"
+
+    def second(start, value):
+        def hook(variables):
+            variables["z"] = value
+            seen.append(variables["z(2)"])
+
+        seen = []
+        at_the_end(tmp_path, text.format(start), hook, omit=["o"])
+        return seen
+
+    assert second("", [1.0, 2.0]) == [2]
+    assert second("0:", {"values": [1.0, 2.0, 3.0], "lbound": [0]}) == [3]
+    with pytest.raises(eb.TraceError, match="lbound"):
+        second("0:", [1.0, 2.0, 3.0])
+
+
+COLUMNS = """
+module columns
+  type law
+  end type
+  type, extends(law) :: other_law
+  end type
+  type column
+    real(8), allocatable :: z(:), ice(:)
+    class(law), allocatable :: eos
+  end type
+contains
+  subroutine set_up(c, w, k)
+    type(column), intent(out) :: c
+    real(8), allocatable :: w(:)
+    integer, value :: k
+    allocate (c%z(0:2), c%ice(-1:2), w(-1:1))
+    c%z = [10, 20, 30]; c%ice(1) = 1; w = [1, 2, 3]
+    if (k == 2) allocate (other_law :: c%eos)
+    k = 7
+  end subroutine
+  real(8) function level(c, w)
+    type(column) :: c
+    real(8), allocatable :: w(:)
+    level = c%z(1) + w(1) + 100 * ubound(c%ice, 1)
+  end function
+end module
+"""
+
+
+def test_what_one_call_leaves_is_the_same_in_the_next(tmp_path):
+    (tmp_path / "columns.f90").write_text(COLUMNS)
+    library = eb.Fortran(tmp_path / "columns.f90").library()
+    column, w, k = traced(lambda t: library("set_up", None, None, 1))
+    assert (column["z"].tolist(), k) == ([10, 20, 30], 1)
+    assert traced(lambda t: library("level", column, w)) == 223
+    with pytest.raises(eb.TraceError, match="other_law"):
+        traced(lambda t: library("level", *library("set_up", None, None, 2)[:2]))
+
+
+@pytest.mark.parametrize(
+    ("options", "series"), [({"peel": 2}, [2, 3, 4, 5, 6]), ({"period": 2}, [3, 5, 6])]
+)
+def test_turns_outside_the_jobs_loop_join_the_series(tmp_path, options, series):
+    (tmp_path / "t.f90").write_text("real(8) :: u\ndo n = 1, 5\nu = u + 1\nend do\nend")
+
+    def each(variables, n):
+        eb.record("u", variables["u"])
+        eb.add_misfit(variables["u"] * n)
+
+    def model(comm, inputs):
+        def before(variables):
+            variables["u"] = inputs["u"]
+
+        eb.Fortran(tmp_path / "t.f90").run(comm, "t.f90:2", before=before, each=each, **options)
+
+    result = eb.gradient(model, {"u": 1.0}, wrt="u", ranks=1, interpret=True)
+    assert (result.outputs["u"].values.tolist(), result.gradient["u"]) == (series, 10)
+
+
+def test_a_check_says_what_it_has_not_compared(source, tmp_path):
+    def model(comm, inputs):
+        eb.add_misfit(source.library()("density", inputs["x"]))
+
+    assert "not compared with gfortran: the Fortran routines" in str(checked(model, {"x": 0.5}))
+    report = checked(*pond(tmp_path, end=lambda variables: None))
+    assert report.not_compared_with_gfortran == ["what the hook `end` reads"]
+
+
+def test_the_build_of_a_check_promotes_the_datatypes_of_mpi(tmp_path):
+    line = b"      call f(u, MPI_REAL, mpi_real4, mpi_real8)"
+    (promoted,) = gfortran._with_promoted_datatypes([line], True, [tmp_path])
+    assert promoted == b"      callf(u, mpi_real8, mpi_real8, mpi_real8)"

@@ -32,6 +32,20 @@ def halved(x, y):
 halved.defvjp(lambda x, y: (halved(x, y), y), lambda y, g: (0.5 * g[0] * y, 3 * g[0]))
 
 
+@jax.custom_vjp
+def singular(x):
+    return x
+
+
+singular.defvjp(lambda x: (x, x), lambda x, g: (g * jnp.log(-1 - x * x),))
+
+
+def through_a_reference(x):
+    cell = jax.new_ref(jnp.zeros(x.shape))
+    cell[...] = x
+    return cell[...]
+
+
 def convolved(x, groups=1, **how):
     kernel = x.reshape(2, 2, 2, 3)[:, : 2 // groups]
     return lax.conv_general_dilated(
@@ -86,6 +100,8 @@ FUNCTIONS = {
     "casts that saturate": lambda x: x * (large(2 * x) % 7),
     "noise": lambda x: jax.checkpoint(jnp.sin)(x) * jax.random.normal(jax.random.key(0), x.shape),
     "a forward rule": lambda x: jax.jit(steeper)(x, places(x)) * lax.stop_gradient(x),
+    "ties": lambda x: 1 + jnp.abs(x - X) + lax.clamp(X, x, X + 1) + lax.clamp(x - 1, X, x),
+    "a rule that is not taken": lambda x: lax.cond(x[0, 0] > 9, singular, jnp.sin, x),
     "a reverse rule": lambda x: jnp.where(*halved(x, x**2)[::-1], x),
 }
 
@@ -157,6 +173,10 @@ def test_a_loop_needs_its_most_turns_and_its_slopes():
         (eb.from_jax(lambda x: x.astype(np.float32)), "in float32"),
         (eb.from_jax(lambda x: x * (places(x).astype(np.uint32) - 9)), "in uint32"),
         (eb.from_jax(lambda x: x * (places(x) * 2**50 * 2**14 % 7)), r"2\^53"),
+        (eb.from_jax(lambda x: x.at[1].apply(jnp.exp)), "a function of its own"),
+        (eb.from_jax(lambda x: jnp.bitwise_or.reduce(places(x))), "`reduce_or` .* for int64"),
+        (eb.from_jax(through_a_reference), "mutable arrays"),
+        (lambda x: eb.from_jax(jnp.add)(x, np.ma.masked_less(X, 0)), "lose its mask"),
         (jax.jit(jnp.sin), "eb.from_jax"),
         (jnp.sin, "eb.from_jax"),
         (jnp.sum, "eb.from_jax"),
@@ -184,3 +204,26 @@ def test_the_sigmoids_of_scipy_are_traced():
         return special.erf(x) + 2 * special.erfc(x) + special.expit(x)
 
     assert gradient_of(sigmoids).misfit == pytest.approx(score(sigmoids(X)), rel=1e-14)
+
+
+def test_a_setting_that_a_later_jax_adds_is_refused(monkeypatch):
+    make_jaxpr = jax.make_jaxpr
+
+    def with_setting(function, **options):
+        def made(*arguments):
+            jaxpr, form = make_jaxpr(function, **options)(*arguments)
+            jaxpr.eqns[-1].params["in_degrees"] = True
+            return jaxpr, form
+
+        return made
+
+    monkeypatch.setattr(jax, "make_jaxpr", with_setting)
+    for function in lax.sin, jax.jit(lax.sin), jnp.sum:
+        with pytest.raises(eb.TraceError, match="`in_degrees`"):
+            gradient_of(eb.from_jax(function))
+
+
+def test_a_jitted_function_may_be_wrapped_within_a_step():
+    jitted = jax.jit(lambda u: 2 * u)
+    result = gradient_of(lambda x: eb.time_loop(lambda u, n: eb.from_jax(jitted)(u), x[...], 2))
+    assert result.misfit == pytest.approx(score(4 * X))

@@ -134,6 +134,7 @@ fn program(from: &Bound<PyAny>) -> PyResult<Program> {
         stdin: from.get_item("stdin")?.extract()?,
         at: from.get_item("at")?.extract()?,
         forcing: from.get_item("forcing")?.extract()?,
+        watches_turns: from.get_item("watches_turns")?.extract()?,
         runs_to_its_end: from.get_item("runs_to_its_end")?.extract()?,
     })
 }

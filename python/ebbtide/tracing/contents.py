@@ -383,6 +383,7 @@ BY_NAME: dict[tuple[str, str], Callable[[Any], Contents]] = {
     **{("pandas", name): _table for name in ("DataFrame", "Series")},
     ("numpy", "MaskedArray"): lambda x: (None, {"__data": x.data, "__mask": x.mask}),
     ("pandas", "Index"): lambda x: NOTHING,
+    ("jaxlib", "PjitFunction"): _attributes("__wrapped__"),
 }
 
 

@@ -12,7 +12,8 @@ from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.control import IS_IN_A_STEP, NOTES, count_of
-from ebbtide.tracing.fortran_probe import PROBE, RUNS_FORTRAN
+from ebbtide.tracing.fortran_copies import Copies
+from ebbtide.tracing.fortran_probe import NOT_COMPARED, PROBE, RUNS_FORTRAN
 from ebbtide.tracing.positions import note_position
 
 File = str | os.PathLike[str]
@@ -53,8 +54,7 @@ class Fortran:
         self.paths = [*map(Path, [paths] if isinstance(paths, str | os.PathLike) else paths)]
         if not self.paths or real not in (4, 8):
             raise InputError("`eb.Fortran` takes at least one file, and `real` must be 4 or 8")
-        macros = [f"{name}={value}" for name, value in (defines or {}).items()]
-        self.flags = macros, includes, fixed, line_length, real == 8
+        self.flags = _macros(defines or {}), includes, fixed, line_length, real == 8
         self._source = _native.FortranSource(self.paths, self.flags)
 
     def __repr__(self) -> str:
@@ -100,7 +100,7 @@ class Fortran:
         hooks |= {("before", ""): before, ("each", ""): each, ("after", ""): after}
         hooks["end", ""] = end
 
-        probe = PROBE.get() if comm.size == 1 else None
+        probe, copies = PROBE.get() if comm.size == 1 else None, Copies()
 
         def call(moment: str, variables: Any, which: str, step: Any) -> Any:
             if probe and moment == "after":
@@ -110,7 +110,9 @@ class Fortran:
             token = IS_IN_A_STEP.set(step is not None)
             try:
                 see = probe.watcher(moment, which, variables) if probe else None
-                value = hook(Variables(variables, see), *([] if step is None else [step]))
+                value = hook(Variables(variables, see, copies), *([] if step is None else [step]))
+                if moment == "forcing":
+                    copies.give_back(which, value)
                 if probe and moment == "forcing":
                     probe.force(which, value, variables, step)
             finally:
@@ -127,12 +129,17 @@ class Fortran:
             "stdin": stdin,
             "at": [*(at or {})],
             "forcing": [*(forcing or {})],
+            "watches_turns": each is not None,
             "runs_to_its_end": end is not None,
         }
         NOTES.get()[RUNS_FORTRAN] = ""
         if probe:
             probe.begin(self, settings)
-        return self._source.run(comm._comm, settings, call)
+        if end:
+            NOTES.get()[NOT_COMPARED + "what the hook `end` reads"] = ""
+        unrolled = self._source.run(comm._comm, settings, call)
+        copies.require_unchanged()
+        return unrolled
 
     def _settings(self, options: Options) -> dict[str, Any]:
         for name in options.keys() - Options.__annotations__.keys():
@@ -185,6 +192,7 @@ class Library:
 
     def _trace(self, routine: str, arguments: Any, columns: int, named: Any) -> Any:
         note_position("a Fortran routine")
+        NOTES.get()[NOT_COMPARED + "the Fortran routines that the model calls"] = ""
         calls = [*self._setup, _call(routine, arguments, columns, named)]
         return self._source.call(self._settings, calls)
 
@@ -192,19 +200,38 @@ class Library:
 class Variables:
     """What the source can see at a hook, by Fortran's own names and subscripts."""
 
-    def __init__(self, variables: Any, see: Callable[[str, bool], None] | None) -> None:
-        self._variables, self._see = variables, see
+    def __init__(
+        self, variables: Any, see: Callable[[str, bool], None] | None, copies: Copies
+    ) -> None:
+        self._variables, self._see, self._copies = variables, see, copies
 
     def __getitem__(self, expression: str) -> Any:
         """It is plain if it is known while tracing. An array has Fortran's last dimension first."""
         if self._see:
             self._see(expression, False)
-        return self._variables.get(expression)
+        return self._copies.hand_out(expression, self._variables.get(expression))
 
     def __setitem__(self, variable: str, value: Any) -> None:
         self._variables.set(variable, _given(value))
+        self._copies.give_back(variable, value)
         if self._see:
             self._see(variable, True)
+
+
+def _macros(defines: Mapping[str, object]) -> list[str]:
+    """To the preprocessor a word such as `True` is 0, and whatever is defined passes `#ifdef`."""
+    macros = []
+    for name, value in defines.items():
+        if isinstance(value, bool | np.bool_):
+            macros += [f"{name}=1"] * bool(value)
+        elif isinstance(value, str | int | float | np.number):
+            macros.append(f"{name}={value}")
+        else:
+            raise InputError(
+                f"the macro `{name}` must be a number, a string, True to define it or False to "
+                f"leave it undefined, not {value!r}"
+            )
+    return macros
 
 
 def _names(names: Sequence[str]) -> list[str]:

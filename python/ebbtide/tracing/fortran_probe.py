@@ -1,7 +1,6 @@
 """Makes a Fortran program's hooks record what they set and read, for a comparison with gfortran."""
 
 from collections.abc import Callable, Mapping
-from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
@@ -14,6 +13,8 @@ from ebbtide.tracing.control import record
 
 #: The note of a model that runs a whole program, which `check` in Rust looks for.
 RUNS_FORTRAN = "runs a Fortran program"
+#: How the notes begin that name what `check` must say that it has not compared.
+NOT_COMPARED = "not compared with gfortran: "
 
 
 @dataclass
@@ -39,6 +40,8 @@ class Probe:
     loop: tuple[str, str] = "", ""
     #: Why a build cannot do what the trace does.
     obstacle: str = ""
+    #: What hooks read that is not compared.
+    passed_over: dict[str, None] = field(default_factory=dict)
     _watched: dict[str, None] = field(default_factory=dict)
     _count: int = 0
 
@@ -66,13 +69,17 @@ class Probe:
     def end_loop(self, variables: Any) -> None:
         self.loop = variables.loop_lines()
         for expression in self._watched:
-            with suppress(Error):  # It may have a subscript that only the loop keeps in range.
+            try:
                 self._add(Sighting("after", expression, False), variables.get(expression))
+            except Error:  # It may have a subscript that only the loop keeps in range.
+                self.passed_over[expression] = None
 
     def _add(self, sighting: Sighting, value: Any, turn: Any = None) -> None:
         if not isinstance(value, Array | np.ndarray | int | float):
             if sighting.is_set:
                 self.obstacle = f"a hook sets `{sighting.expression}`, which is not only numbers"
+            elif not isinstance(value, str):
+                self.passed_over[sighting.expression] = None
             return
         kind = np.dtype(value.dtype if isinstance(value, Array) else np.asarray(value).dtype).kind
         sighting.is_whole, sighting.is_logical = kind == "i", kind == "b"

@@ -7,12 +7,16 @@ from typing import Any, Literal
 import numpy as np
 
 from ebbtide import _native
+from ebbtide.files.values import is_masked
 from ebbtide.tracing.array import Operand, asarray, refuse, type_of
 from ebbtide.tracing.control import count_of
-from ebbtide.tracing.jax_primitives import RULES, in_32_bits, select
+from ebbtide.tracing.jax_primitives import KINDS, RULES, in_32_bits, understood
 from ebbtide.tracing.positions import note_position
 
-CALLS = {"jit": "jaxpr", "pjit": "jaxpr", "closed_call": "call_jaxpr", "remat2": "jaxpr"}
+#: The primitives that hold jaxprs, with the methods that follow them.
+CONTROL = {name: "_call" for name in ("jit", "pjit", "closed_call", "remat2")}
+CONTROL |= {name: f"_{name}" for name in ("scan", "cond", "while")}
+#: JAX itself gives their rules, from all their settings.
 CUSTOM_CALLS = {"custom_jvp_call", "custom_vjp_call"}
 TYPES = {"float64", "int64", "int32", "bool"}
 
@@ -40,6 +44,8 @@ def from_jax(
             return function(*arguments, **named)
 
         note_position("a JAX function")
+        if any(is_masked(leaves[i]) for i in places):
+            refuse("a masked array would lose its mask. Use its `.filled(np.nan)`")
         given = [asarray(leaves[i]) if _is_traced(leaves[i]) else leaves[i] for i in places]
         with jax.enable_x64(True):
             jaxpr, form = jax.make_jaxpr(of_arrays, return_shape=True)(*map(_form, given))
@@ -79,6 +85,8 @@ def _is_literal(atom: Any) -> bool:
 def _needed(jaxpr: Any) -> list[Any]:
     wanted, equations = set(map(id, jaxpr.outvars)), []
     for equation in reversed(jaxpr.eqns):
+        if any(hasattr(atom.aval, "inner_aval") for atom in equation.invars):
+            refuse("JAX's references to mutable arrays cannot be traced")
         if not wanted.isdisjoint(map(id, equation.outvars)):
             wanted.update(map(id, equation.invars))
             equations.append(equation)
@@ -121,12 +129,11 @@ class _Follower:
         name, settings = equation.primitive.name, equation.params
         if not any(map(_is_traced, x)):
             return _as_function(equation)(*x)
-        if name in CALLS:
-            return self.run(settings[CALLS[name]], x)
         if name in CUSTOM_CALLS:
             return self._custom(equation, x)
-        if name in ("scan", "cond", "while"):
-            return getattr(self, f"_{name}")(x, **settings)
+        if name in CONTROL:
+            method = getattr(_Follower, CONTROL[name])
+            return method(self, x, **understood(name, method, settings))
         if name not in RULES:
             refuse(f"JAX's primitive `{name}` cannot be traced. docs/jax.md lists those that can")
         for dtype in {str(out.aval.dtype) for out in equation.outvars} - TYPES:
@@ -134,10 +141,20 @@ class _Follower:
                 f"this JAX function computes `{name}` in {dtype}, but traced arrays hold float64, "
                 "int64 or bool. Give its layers and casts `dtype=jnp.float64`"
             )
-        x = [*map(_operand, x)]
+        x, settings = [*map(_operand, x)], understood(name, RULES[name], settings)
+        for dtype in {atom.aval.dtype for atom in equation.invars}:
+            if dtype.kind not in KINDS[name]:
+                refuse(f"JAX's primitive `{name}` cannot be traced for {dtype}")
         is_narrow = all(out.aval.dtype == np.int32 for out in equation.outvars)
         found = in_32_bits(name, x, settings) if is_narrow else RULES[name](*x, **settings)
-        return found if equation.primitive.multiple_results else [found]
+        found = found if equation.primitive.multiple_results else [found]
+        for y, out in zip(found, equation.outvars, strict=True):
+            if (y.shape, type_of(y).kind) != (out.aval.shape, out.aval.dtype.kind):
+                refuse(f"JAX's primitive `{name}` cannot be traced with a result of {out.aval}")
+        return found
+
+    def _call(self, x: list[Any], jaxpr: Any = None, call_jaxpr: Any = None) -> Any:
+        return self.run(call_jaxpr if jaxpr is None else jaxpr, x)
 
     def _custom(self, equation: Any, x: list[Any]) -> Sequence[Any]:
         import jax
@@ -172,8 +189,10 @@ class _Follower:
 
         return _native.custom([x[i] for i in active], forward, reverse)
 
-    def _scan(self, x: list[Any], jaxpr: Any, length: int, reverse: bool, **counts: Any) -> Any:
-        fixed, carried = counts["num_consts"], counts["num_carry"]
+    def _scan(
+        self, x: list[Any], jaxpr: Any, length: int, reverse: bool, num_consts: int, num_carry: int
+    ) -> Any:
+        fixed, carried = num_consts, num_carry
         carry, rows = x[fixed : fixed + carried], {}
         for i in range(length)[:: -1 if reverse else 1]:
             found = self.run(jaxpr, [*x[:fixed], *carry, *(a[i] for a in x[fixed + carried :])])
@@ -182,18 +201,32 @@ class _Follower:
             return [*carry, *(np.zeros((0, *a.shape), a.dtype) for a in jaxpr.out_avals[carried:])]
         return [*carry, *map(np.stack, zip(*(rows[i] for i in range(length)), strict=True))]
 
-    def _cond(self, x: list[Any], branches: Any, **_: Any) -> Any:
+    def _cond(self, x: list[Any], branches: Any, branches_platforms: Any = None) -> Any:
+        """The platform is among the operands, as the index that JAX has worked out."""
         which, *arguments = x
         if not _is_traced(which):
             return self.run(branches[int(which)], arguments)
-        sides = zip(*(self.run(branch, arguments) for branch in branches), strict=True)
-        return [select(which, *map(_operand, side)) for side in sides]
 
-    def _while(self, x: list[Any], cond_jaxpr: Any, body_jaxpr: Any, **counts: int) -> Any:
+        def branch(i: int) -> list[Any]:
+            return [*map(_traced, self.run(branches[i], arguments))]
+
+        def among(first: int, end: int) -> list[Any]:
+            """What a branch checks, and its custom rules, must not run unless it is taken."""
+            if end - first == 1:
+                return branch(first)
+            middle = (first + end) // 2
+            return _native.when(
+                which < middle, lambda: among(first, middle), lambda: (among(middle, end), [])
+            )[0]
+
+        return among(0, len(branches))
+
+    def _while(
+        self, x: list[Any], cond_jaxpr: Any, body_jaxpr: Any, cond_nconsts: int, body_nconsts: int
+    ) -> Any:
         if self.most is None:
             refuse("this JAX function has a `while_loop`, so give `eb.from_jax` its `most` turns")
-        first = counts["cond_nconsts"]
-        second = first + counts["body_nconsts"]
+        first, second = cond_nconsts, cond_nconsts + body_nconsts
 
         def go_on(state: Any, _: Any) -> Any:
             more = _traced(self.run(cond_jaxpr, [*x[:first], *state])[0])

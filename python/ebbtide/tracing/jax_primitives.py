@@ -1,7 +1,12 @@
-"""JAX's primitives in terms of NumPy's functions. Each gets at least one traced argument."""
+"""JAX's primitives in terms of NumPy's functions. Each gets at least one traced argument.
+
+A rule's signature names the settings that it understands, and `KINDS` the types. All else is
+refused, so that a setting which a later JAX adds cannot be passed over.
+"""
 
 from collections.abc import Callable, Sequence
-from functools import partial, reduce
+from functools import cache, partial, reduce
+from inspect import signature
 from string import ascii_letters
 from typing import Any
 
@@ -15,6 +20,44 @@ from ebbtide.tracing.numerics import tridiagonal
 RULES: dict[str, Callable[..., Any]] = {}
 #: By which a diagonal that was computed as the sum of its neighbours may fall short of that.
 ROUNDING = 16 * float(np.finfo(float).eps)
+#: These say how to compute a value, or where to keep it, and not what it is. The type that a result
+#: is to have is checked on the result itself.
+HINTS = {"accuracy", "precision", "sharding", "out_sharding", "weak_type", "name", "is_stable"}
+HINTS |= {"unique_indices", "indices_are_sorted", "preferred_element_type", "index_dtype"}
+HINTS |= {"in_shardings", "out_shardings", "in_layouts", "out_layouts", "donated_invars", "inline"}
+HINTS |= {"ctx_mesh", "keep_unused", "compiler_options_kvs", "prevent_cse", "differentiated"}
+HINTS |= {"policy", "unroll", "linear", "_split_transpose"}
+#: By primitive, the kinds of operand that its rule takes, as NumPy's letters.
+KINDS = {
+    name: kinds
+    for kinds, names in {
+        "b": "and or xor not reduce_and reduce_or",
+        "f": "floor ceil round sqrt rsqrt cbrt exp exp2 expm1 log log1p sin cos tan sinh cosh tanh "
+        "asin acos atan atan2 asinh acosh atanh erf erfc logistic is_finite tridiagonal_solve",
+        "fiu": "abs sign neg square add add_any sub mul div rem pow integer_pow clamp reduce_sum "
+        "reduce_prod cumsum cumprod dot_general conv_general_dilated scatter-add scatter-mul "
+        "scatter-min scatter-max",
+        "fiub": "eq ne lt le gt ge min max reduce_min reduce_max argmin argmax sort select_n copy "
+        "name stop_gradient convert_element_type squeeze transpose rev concatenate stack unstack "
+        "split tile reshape slice broadcast_in_dim pad dynamic_slice dynamic_update_slice gather "
+        "scatter",
+    }.items()
+    for name in names.split()
+}
+
+
+@cache
+def _parameters(function: Callable[..., Any]) -> set[str]:
+    return {*signature(function).parameters}
+
+
+def understood(name: str, function: Callable[..., Any], settings: dict[str, Any]) -> dict[str, Any]:
+    """The settings that a rule takes. Any other must be a hint, or not be in use."""
+    known = _parameters(function)
+    for setting, value in settings.items():
+        if setting not in known and setting not in HINTS and value is not None:
+            refuse(f"JAX's primitive `{name}` cannot be traced with its setting `{setting}`")
+    return {setting: value for setting, value in settings.items() if setting in known}
 
 
 def select(which: Any, *cases: Any) -> Any:
@@ -46,7 +89,21 @@ def in_32_bits(name: str, x: Sequence[Any], settings: dict[str, Any]) -> Any:
     return [*map(wrapped, found)] if isinstance(found, list | tuple) else wrapped(found)
 
 
-SAME_NAMES = "abs sign floor ceil sqrt cbrt square exp exp2 expm1 log log1p sin cos tan sinh cosh"
+def _abs(x: Any) -> Any:
+    """At 0 it has JAX's slope, which is 1."""
+    return np.where(x >= 0, x, -x) + 0.0 if type_of(x).kind == "f" else abs(x)
+
+
+def _clamp(low: Any, x: Any, high: Any) -> Any:
+    """As in JAX, it has no slope at a tie."""
+    value = np.minimum(np.maximum(x, low), high)
+    if type_of(value).kind != "f":
+        return value
+    at_low = np.where((x < low) & (low < high), low, _native.unary("stop_gradient", value))
+    return np.where(high < x, high, np.where((low < x) & (x < high), x, at_low))
+
+
+SAME_NAMES = "sign floor ceil sqrt cbrt square exp exp2 expm1 log log1p sin cos tan sinh cosh"
 ELEMENTWISE: dict[str, Callable[..., Any]] = {
     **{name: getattr(np, name) for name in [*SAME_NAMES.split(), "tanh", "copy"]},
     **{f"a{name}": getattr(np, f"arc{name}") for name in ["sin", "cos", "tan", "tan2"]},
@@ -58,7 +115,7 @@ ELEMENTWISE: dict[str, Callable[..., Any]] = {
     **{"ge": np.greater_equal, "is_finite": np.isfinite, "select_n": select, "name": np.copy},
     **{"and": np.bitwise_and, "or": np.bitwise_or, "xor": np.bitwise_xor, "not": np.invert},
     "rsqrt": lambda x: 1 / np.sqrt(x),
-    "clamp": lambda low, x, high: np.clip(x, low, high),
+    **{"abs": _abs, "clamp": _clamp},
 }
 REDUCTIONS = dict(sum=np.sum, prod=np.prod, min=np.min, max=np.max) | {"and": np.all, "or": np.any}
 
@@ -67,15 +124,17 @@ def _along(function: Any, x: Any, axis: int, reverse: bool) -> Any:
     return np.flip(function(np.flip(x, axis), axis), axis) if reverse else function(x, axis)
 
 
-RULES |= {name: lambda *x, f=f, **_: f(*x) for name, f in ELEMENTWISE.items()}
-RULES |= {f"reduce_{name}": lambda x, axes, f=f, **_: f(x, axes) for name, f in REDUCTIONS.items()}
+RULES |= {name: partial(lambda f, /, *x: f(*x), f) for name, f in ELEMENTWISE.items()}
 RULES |= {
-    "argmin": lambda x, axes, **_: np.argmin(x, *axes),
-    "argmax": lambda x, axes, **_: np.argmax(x, *axes),
+    f"reduce_{name}": partial(lambda f, x, axes: f(x, axes), f) for name, f in REDUCTIONS.items()
+}
+RULES |= {
+    "argmin": lambda x, axes: np.argmin(x, *axes),
+    "argmax": lambda x, axes: np.argmax(x, *axes),
     "cumsum": partial(_along, np.cumsum),
     "cumprod": partial(_along, np.cumprod),
     "integer_pow": lambda x, y: x**y,
-    "convert_element_type": lambda x, new_dtype, **_: x.astype(
+    "convert_element_type": lambda x, new_dtype: x.astype(
         {"f": float, "i": int, "b": bool}[new_dtype.kind]
     ),
     "squeeze": lambda x, dimensions: np.squeeze(x, dimensions),
@@ -86,7 +145,6 @@ RULES |= {
     "unstack": lambda x, axis: [*np.moveaxis(x, axis, 0)],
     "split": lambda x, sizes, axis: np.split(x, np.cumsum(sizes)[:-1], axis),
     "tile": lambda x, reps: np.tile(x, reps),
-    "tridiagonal_solve": lambda *x, **_: _tridiagonal(*x),
 }
 
 
@@ -98,8 +156,13 @@ def rule(name: str) -> Callable[[Function], Function]:
     return register
 
 
-def _tridiagonal(lower: Any, diagonal: Any, upper: Any, rhs: Any) -> Any:
+@rule("tridiagonal_solve")
+def _tridiagonal(
+    lower: Any, diagonal: Any, upper: Any, rhs: Any, perturb_singular: bool = False
+) -> Any:
     """JAX pivots. A dominant diagonal makes that needless, in the transposed solve too."""
+    if perturb_singular:
+        refuse("JAX's `tridiagonal_solve` cannot be traced with `perturb_singular`")
     below, above = abs(lower[..., 1:]), abs(upper[..., :-1])
     others = [(0, 0)] * (diagonal.ndim - 1)
 
@@ -115,15 +178,21 @@ def _tridiagonal(lower: Any, diagonal: Any, upper: Any, rhs: Any) -> Any:
     return tridiagonal(lower[..., None], diagonal[..., None], upper[..., None], rhs, rhs.ndim - 2)
 
 
+def _require_mode(name: str, mode: Any, *known: str) -> None:
+    if mode.name not in known:
+        refuse(f"JAX's primitive `{name}` cannot be traced in the mode {mode.name}")
+
+
 @rule("round")
 def _round(x: Any, rounding_method: Any) -> Any:
     if rounding_method.name == "TO_NEAREST_EVEN":
         return np.rint(x)
+    _require_mode("round", rounding_method, "AWAY_FROM_ZERO")
     return np.trunc(x) + np.sign(x) * (abs(x - np.trunc(x)) >= 0.5)
 
 
 @rule("reshape")
-def _reshape(x: Any, new_sizes: Any, dimensions: Any, **_: Any) -> Any:
+def _reshape(x: Any, new_sizes: Any, dimensions: Any) -> Any:
     return (x.transpose(dimensions) if dimensions else x).reshape(new_sizes)
 
 
@@ -133,7 +202,7 @@ def _slice(x: Any, start_indices: Any, limit_indices: Any, strides: Any) -> Any:
 
 
 @rule("broadcast_in_dim")
-def _broadcast(x: Any, shape: Any, broadcast_dimensions: Any, **_: Any) -> Any:
+def _broadcast(x: Any, shape: Any, broadcast_dimensions: Any) -> Any:
     return np.broadcast_to(_placed(x, broadcast_dimensions, len(shape)), shape)
 
 
@@ -144,7 +213,7 @@ def _placed(x: Any, axes: Sequence[int], count: int) -> Any:
 
 
 @rule("sort")
-def _sort(*x: Any, dimension: int, num_keys: int, **_: Any) -> Any:
+def _sort(*x: Any, dimension: int, num_keys: int) -> Any:
     if num_keys > 1:
         refuse("JAX's `sort` can be traced only with one key")
     order = np.argsort(x[0], dimension)
@@ -152,7 +221,7 @@ def _sort(*x: Any, dimension: int, num_keys: int, **_: Any) -> Any:
 
 
 @rule("dot_general")
-def _dot(a: Any, b: Any, dimension_numbers: Any, **_: Any) -> Any:
+def _dot(a: Any, b: Any, dimension_numbers: Any) -> Any:
     (summed_a, summed_b), (batch_a, batch_b) = dimension_numbers
     left, right = [*ascii_letters[: a.ndim]], [*ascii_letters[a.ndim : a.ndim + b.ndim]]
     for i, j in zip((*summed_a, *batch_a), (*summed_b, *batch_b), strict=True):
@@ -176,22 +245,32 @@ def _pad(x: Any, fill: Any, padding_config: Any) -> Any:
 
 
 @rule("conv_general_dilated")
-def _convolve(x: Any, kernel: Any, dimension_numbers: Any, **how: Any) -> Any:
+def _convolve(
+    x: Any,
+    kernel: Any,
+    dimension_numbers: Any,
+    window_strides: Any,
+    padding: Any,
+    lhs_dilation: Any,
+    rhs_dilation: Any,
+    feature_group_count: int,
+    batch_group_count: int,
+) -> Any:
     x, kernel = (
         x.transpose(dimension_numbers.lhs_spec),
         kernel.transpose(dimension_numbers.rhs_spec),
     )
-    edges = zip(how["padding"], how["lhs_dilation"], strict=True)
+    edges = zip(padding, lhs_dilation, strict=True)
     x = _pad(x, np.zeros(()), [(0, 0, 0)] * 2 + [(*widths, gap - 1) for widths, gap in edges])
-    spans = (np.array(kernel.shape[2:]) - 1) * how["rhs_dilation"]
+    spans = (np.array(kernel.shape[2:]) - 1) * rhs_dilation
 
     def term(x: Any, kernel: Any, tap: tuple[int, ...]) -> Any:
-        starts = np.multiply(tap, how["rhs_dilation"])
+        starts = np.multiply(tap, rhs_dilation)
         stops = starts + np.maximum(x.shape[2:] - spans, 0)
-        window = x[(..., *map(slice, starts.tolist(), stops.tolist(), how["window_strides"]))]
+        window = x[(..., *map(slice, starts.tolist(), stops.tolist(), window_strides))]
         return np.tensordot(kernel[(..., *tap)], window, (1, 1))
 
-    features, batches = how["feature_group_count"], how["batch_group_count"]
+    features, batches = feature_group_count, batch_group_count
     parts = np.split(x, features, 1) if batches == 1 else np.split(x, batches, 0)
     groups = [
         reduce(np.add, (term(part, weights, tap) for tap in np.ndindex(kernel.shape[2:])))
@@ -243,16 +322,39 @@ def _windows(shape: Any, at: Any, sizes: Any, numbers: Sequence[Any]) -> tuple[A
     return position, inside
 
 
+MODES = "CLIP", "FILL_OR_DROP", "PROMISE_IN_BOUNDS"
+
+
 @rule("gather")
-def _gather(x: Any, at: Any, dimension_numbers: Any, slice_sizes: Any, **how: Any) -> Any:
+def _gather(
+    x: Any, at: Any, dimension_numbers: Any, slice_sizes: Any, mode: Any, fill_value: Any
+) -> Any:
+    _require_mode("gather", mode, *MODES)
     position, inside = _windows(x.shape, at, slice_sizes, dimension_numbers)
     found = asarray(x).ravel()[position]
-    if how["mode"].name != "FILL_OR_DROP" or (not isinstance(inside, Operand) and inside.all()):
+    if mode.name != "FILL_OR_DROP" or (not isinstance(inside, Operand) and inside.all()):
         return found
-    return np.where(inside, found, np.nan if how["fill_value"] is None else how["fill_value"])
+    return np.where(inside, found, np.array(fill_value, type_of(found)))
 
 
-def _scatter(method: str, x: Any, at: Any, y: Any, dimension_numbers: Any, **how: Any) -> Any:
+def _scatter(
+    name: str,
+    x: Any,
+    at: Any,
+    y: Any,
+    dimension_numbers: Any,
+    mode: Any,
+    update_jaxpr: Any,
+    update_consts: Any,
+) -> Any:
+    _require_mode(name, mode, *MODES)
+    steps = None if update_jaxpr is None else [each.primitive.name for each in update_jaxpr.eqns]
+    if update_consts or steps != (name.split("-")[1:] or None):
+        refuse(
+            f"JAX's primitive `{name}` cannot be traced with a function of its own, as in "
+            "`x.at[i].apply(f)`. Write `x.at[i].set(f(x[i]))`"
+        )
+    method = SCATTERS[name.removeprefix("scatter")]
     window_axes, collapsed, indexed, own_batch, _ = dimension_numbers
     extents = (y.shape[axis] for axis in window_axes)
     sizes = [1 if axis in (*collapsed, *own_batch) else next(extents) for axis in range(x.ndim)]
@@ -260,11 +362,26 @@ def _scatter(method: str, x: Any, at: Any, y: Any, dimension_numbers: Any, **how
     if at.ndim == 1 and not isinstance(at, Operand) and inside.all():
         starts = [at[indexed.index(axis)] if axis in indexed else 0 for axis in range(x.ndim)]
         return getattr(asarray(x).at[_box(x.shape, starts, sizes)], method)(y.reshape(sizes))
-    if how["mode"].name != "CLIP":  # What lies outside goes to a spare cell.
-        position = np.where(inside, position, x.size)
-    spare: Any = np.pad(asarray(x).ravel(), (0, 1))
-    return getattr(spare.at[position], method)(y)[:-1].reshape(x.shape)
+    # What lies outside goes to spare cells. Only `set` and `add` can share one.
+    spares = np.arange(y.size).reshape(y.shape) if method not in ("set", "add") else np.array(0)
+    if mode.name != "CLIP":
+        position = np.where(inside, position, x.size + spares)
+    longer: Any = np.pad(asarray(x).ravel(), (0, spares.size))
+    found = getattr(longer.at[position], method)(y)
+    if method in ("min", "max") and type_of(x).kind == "f":
+        found = _shared_among_ties(found, longer, position, asarray(y))
+    return found[: x.size].reshape(x.shape)
+
+
+def _shared_among_ties(extreme: Any, x: Any, position: Any, y: Any) -> Any:
+    """JAX shares a slope equally among all that tie for a cell, and not pair by pair."""
+    fixed = partial(_native.unary, "stop_gradient")
+    stays, wins = x == extreme, y == extreme[position]
+    count = (1.0 * stays).at[position].add(1.0 * wins)
+    own: Any = np.where(stays, x - fixed(x), 0.0)
+    moves = own.at[position].add(np.where(wins, y - fixed(y), 0.0))
+    return np.where((count > 2) & np.isfinite(extreme), fixed(extreme) + moves / count, extreme)
 
 
 SCATTERS = {"": "set", "-add": "add", "-mul": "multiply", "-min": "min", "-max": "max"}
-RULES |= {f"scatter{name}": partial(_scatter, method) for name, method in SCATTERS.items()}
+RULES |= {f"scatter{name}": partial(_scatter, f"scatter{name}") for name in SCATTERS}

@@ -38,6 +38,9 @@ pub struct Check {
     /// Only for a model that runs a whole Fortran program.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gfortran: Option<Gfortran>,
+    /// The model's Fortran, or what it reads of that, which the comparison leaves out in any case.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub not_compared_with_gfortran: Vec<String>,
 }
 
 /// The traced program's values beside those of its build.
@@ -53,18 +56,22 @@ impl Gfortran {
     /// Constants of single precision may round differently in a compiler's functions.
     const TOLERANCE: f64 = 1e-6;
 
+    const NOT_COMPARED: &str = "not compared with gfortran: ";
+
     pub fn applies_to(problem: &Problem) -> bool {
         problem.program.notes.contains_key("runs a Fortran program")
     }
 }
 
 impl Check {
-    /// Takes the difference, or why there is none, as JSON.
-    pub fn with_gfortran(self, found: &str) -> Self {
-        let gfortran = match serde_json::from_str(found) {
-            Ok(serde_json::Value::String(why)) => Gfortran::Skipped(why),
-            other => Gfortran::Difference(other.ok().and_then(|it| it.as_f64()).unwrap_or(1.0)),
-        };
+    /// Takes the difference with the expressions that it leaves out, or why there is none, as JSON.
+    pub fn with_gfortran(mut self, found: &str) -> Self {
+        let gfortran = serde_json::from_str(found).map(Gfortran::Skipped).unwrap_or_else(|_| {
+            let (difference, left_out): (f64, Vec<String>) =
+                serde_json::from_str(found).unwrap_or((1.0, Vec::new()));
+            self.not_compared_with_gfortran.extend(left_out.iter().map(|it| format!("`{it}`")));
+            Gfortran::Difference(difference)
+        });
         let verdict = match gfortran {
             Gfortran::Difference(x) if x > Gfortran::TOLERANCE => Verdict::DiffersFromGfortran,
             _ => Verdict::Right,
@@ -156,7 +163,11 @@ impl Client {
             misfit: outcome.misfit,
             inputs,
             one_rank,
-            gfortran: None,
+            gfortran: Gfortran::applies_to(compared)
+                .then(|| Gfortran::Skipped("a saved program has no source".into())),
+            not_compared_with_gfortran: (compared.program.notes.keys())
+                .filter_map(|note| Some(note.strip_prefix(Gfortran::NOT_COMPARED)?.into()))
+                .collect(),
         })
     }
 
@@ -251,8 +262,11 @@ impl fmt::Display for Check {
         }
         match &self.gfortran {
             Some(Gfortran::Difference(x)) => writeln!(f, "gfortran's build differs by {x:.1e}")?,
-            Some(Gfortran::Skipped(why)) => writeln!(f, "not compared with gfortran: {why}")?,
+            Some(Gfortran::Skipped(why)) => writeln!(f, "{}{why}", Gfortran::NOT_COMPARED)?,
             None => {}
+        }
+        for part in &self.not_compared_with_gfortran {
+            writeln!(f, "{}{part}", Gfortran::NOT_COMPARED)?;
         }
         write!(f, "verdict: {}", self.verdict)
     }

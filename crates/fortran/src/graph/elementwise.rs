@@ -211,6 +211,31 @@ impl Graph {
         Ok(number)
     }
 
+    /// The numbers that an integer may be, rising, unless they are more than `most`.
+    pub fn possibilities(&self, node: &Node, most: usize) -> Option<Vec<f64>> {
+        let mut inner = node;
+        let listed = loop {
+            let Some(array) = inner.array().filter(|array| array.data.is_none()) else {
+                break inner.known();
+            };
+            inner = match (&array.history, &array.op) {
+                (Some(history), _) => history,
+                (_, Op::Checked | Op::Gather(_) | Op::Take(_)) => &array.args[0],
+                _ => break None,
+            };
+        };
+        let (least, greatest) = node.range();
+        let Some(listed) = listed.filter(|_| !inner.may_be_unset()) else {
+            return (greatest - least < most as f64)
+                .then(|| (least as i64..=greatest as i64).map(|number| number as f64).collect());
+        };
+        let mut numbers = listed.to_vec();
+        self.afford(inner.axes());
+        numbers.sort_unstable_by(f64::total_cmp);
+        numbers.dedup();
+        Some(numbers).filter(|numbers| numbers.len() <= most)
+    }
+
     /// Any function of known nodes. An element that is unset stays so.
     pub fn map<const N: usize>(
         &self,

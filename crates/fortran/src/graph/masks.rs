@@ -8,7 +8,9 @@ use crate::halt::Halt;
 use ebbtide_model::{Binary, DType, Unary};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-const MOST_DIAGRAMS: usize = 1 << 21;
+const MOST_DIAGRAMS: usize = 1 << 22;
+/// Past so many, the results that are remembered are dropped. One operation may need as many again.
+const MOST_SELECTIONS: usize = 1 << 21;
 /// The operations recurse this deep.
 const MOST_TESTS_IN_A_MASK: u16 = 1000;
 /// How far logic is taken apart, and a chain of choices is pruned.
@@ -74,7 +76,10 @@ impl Table {
         let [then, otherwise] = sides.map(|side| self.at(side));
         let (height, mask) =
             (1 + then.height.max(otherwise.height), Mask(self.diagrams.len() as u32));
-        if height > MOST_TESTS_IN_A_MASK || self.selections.len() > MOST_DIAGRAMS {
+        if height > MOST_TESTS_IN_A_MASK
+            || self.diagrams.len() > MOST_DIAGRAMS
+            || self.selections.len() > 2 * MOST_SELECTIONS
+        {
             Halt::Exhausted("whether this line runs depends on too many tests".into()).raise()
         }
         let axes = joint([self.tests[test].axes(), &then.axes, &otherwise.axes]);
@@ -83,13 +88,27 @@ impl Table {
         mask
     }
 
+    fn make_room(&mut self) {
+        if self.selections.len() > MOST_SELECTIONS {
+            self.selections.clear();
+        }
+    }
+
+    /// A mask of one new test, of which logic knows nothing.
+    fn atom(&mut self, test: Node) -> Mask {
+        self.tests.push(test);
+        self.diagram(self.tests.len() - 1, [Mask::ALWAYS, Mask::NEVER])
+    }
+
     /// If the first, the second, and else the third.
     fn select(&mut self, masks: [Mask; 3]) -> Mask {
+        self.make_room();
         self.select_within(masks, &mut { usize::MAX }).expect("there is no limit")
     }
 
     /// For what only saves work, and is not worth a diagram that grows faster than its parts.
     fn select_cheaply(&mut self, masks: [Mask; 3]) -> Option<Mask> {
+        self.make_room();
         let height = masks.iter().map(|&mask| usize::from(self.at(mask).height)).sum::<usize>();
         (height < MOST_TESTS_IN_A_MASK.into())
             .then(|| self.select_within(masks, &mut (16 + 2 * height)))?
@@ -176,12 +195,22 @@ impl Graph {
         let mask = parts
             .filter(is_small)
             .and_then(|parts| table.select_cheaply(parts))
-            .unwrap_or_else(|| {
-                table.tests.push(test.clone());
-                table.diagram(table.tests.len() - 1, [Mask::ALWAYS, Mask::NEVER])
-            });
+            .unwrap_or_else(|| table.atom(test.clone()));
         table.of_nodes.insert(id, mask);
         mask
+    }
+
+    /// The most tests that decide it in any one case.
+    pub fn height(&self, mask: Mask) -> usize {
+        self.masks.borrow().at(mask).height.into()
+    }
+
+    /// The same condition as a single test.
+    pub fn sealed(&self, mask: Mask) -> Mask {
+        match self.test(mask) {
+            test if test.number().is_some() => self.mask(&test),
+            test => self.masks.borrow_mut().atom(test),
+        }
     }
 
     pub fn and(&self, a: Mask, b: Mask) -> Mask {

@@ -3,7 +3,7 @@
 //! A known element that is unset is a *mark*: a NaN that holds the number of a message. A traced
 //! node has a *shadow*, of those numbers and zeros, which is worked out only when it is asked for.
 
-use super::{Array, Graph, Node, Op, joint};
+use super::{Array, Axis, Graph, Node, Op, Pick, joint};
 use ebbtide_model::{Binary, DType, Reduction, Unary};
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
@@ -125,7 +125,18 @@ impl Graph {
             Op::Gather(merged) if can_follow(1) => self.gathered(&of[0], merged, &args[1]),
             Op::Scatter(_, true) => of[0].clone(),
             Op::Scatter(cells, _) if can_follow(1) => {
-                self.scatter(&of[0], cells, &args[1], &of[2], false)
+                let in_phase = |phase| {
+                    let [base, values] =
+                        [&of[0], &of[2]].map(|x| self.take(x, &[(Axis::PHASE, Pick::At(phase))]));
+                    self.scatter(&base, cells, &args[1], &values, false)
+                };
+                match of.iter().any(|shadow| shadow.axes().contains(&Axis::PHASE)) {
+                    true => {
+                        let is_first = self.known(&[Axis::PHASE], DType::Bool, vec![1.0, 0.0]);
+                        self.select(&is_first, &in_phase(0), &in_phase(1))
+                    }
+                    false => in_phase(0),
+                }
             }
             Op::Scatter(..) => {
                 either(&of[0], &self.reduce(Reduction::Max, &of[2], &joint([of[2].axes()])))

@@ -8,6 +8,8 @@ use super::key::{Key, Part, axes_of, cover, known_axes, may_meet, whole};
 use crate::graph::{Axes, Axis, Graph, Mask, Node, Pick, Place, joint, size_of, stride, walk};
 use crate::halt::Halt;
 use ebbtide_model::{Binary, DType};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 #[derive(Clone)]
 pub struct Content {
@@ -15,6 +17,15 @@ pub struct Content {
     base: Node,
     /// Boxes, the oldest first.
     patches: Vec<(Key, Node)>,
+    /// The last patches, as far as each is one element, with their places among those. So a sweep that
+    /// goes cell by cell need not search them all for each.
+    points: FxHashMap<Point, usize>,
+}
+
+type Point = SmallVec<[i64; 4]>;
+
+fn point(key: &[Part]) -> Option<Point> {
+    key.iter().map(|part| if let Part::At(at) = part { Some(*at) } else { None }).collect()
 }
 
 /// What reads and writes need to know of an array.
@@ -113,7 +124,7 @@ fn contains(outer: &[Part], inner: &[Part]) -> bool {
 
 impl Content {
     pub fn new(base: Node) -> Self {
-        Self { base, patches: Vec::new() }
+        Self { base, patches: Vec::new(), points: FxHashMap::default() }
     }
 
     pub fn map(&mut self, f: impl Fn(&Node) -> Node) {
@@ -146,12 +157,23 @@ impl Content {
         if lookups.is_empty() { found } else { graph.gather(&found, &lookups) }
     }
 
+    /// The patches that may matter to a box.
+    fn near(&self, key: &[Part]) -> std::ops::Range<usize> {
+        let first = self.patches.len() - self.points.len();
+        match point(key).map(|point| self.points.get(&point)) {
+            Some(Some(at)) => first + at..first + at + 1,
+            Some(None) => 0..first,
+            None => 0..self.patches.len(),
+        }
+    }
+
     fn look(&self, frame: Frame, key: &[Part]) -> Node {
-        let (graph, all) = (frame.graph, whole(frame.shape));
-        graph.spend(self.patches.len() / 8);
-        let under = self.patches.iter().rposition(|(patch, _)| contains(patch, key));
+        let (graph, all, patches) =
+            (frame.graph, whole(frame.shape), &self.patches[self.near(key)]);
+        graph.spend(patches.len() / 8);
+        let under = patches.iter().rposition(|(patch, _)| contains(patch, key));
         let over = Vec::from_iter(
-            self.patches[under.map_or(0, |at| at + 1)..]
+            patches[under.map_or(0, |at| at + 1)..]
                 .iter()
                 .filter(|(patch, _)| may_meet(patch, key)),
         );
@@ -162,7 +184,7 @@ impl Content {
         };
         if over.is_empty() {
             let (from, node) =
-                under.map_or((&all, &self.base), |at| (&self.patches[at].0, &self.patches[at].1));
+                under.map_or((&all, &self.base), |at| (&patches[at].0, &patches[at].1));
             return frame.taken((from, node), &picks(from, &|_| true));
         }
         // Along the dimensions in which it crosses patches, all of them are assembled. So the reads of
@@ -173,7 +195,7 @@ impl Content {
         let fits = |(patch, _): &&(Key, Node)| {
             (0..key.len()).all(|at| crosses[at] || patch[at].contains(&key[at]))
         };
-        let layers = Vec::from_iter(self.patches[under.unwrap_or(0)..].iter().filter(fits));
+        let layers = Vec::from_iter(patches[under.unwrap_or(0)..].iter().filter(fits));
         let part = |(patch, node): &&(Key, Node)| {
             let (mut picks, mut places) = (picks(patch, &|at| !crosses[at]), Vec::new());
             for at in (0..key.len()).filter(|&at| crosses[at]) {
@@ -245,8 +267,19 @@ impl Content {
 
     fn put(&mut self, frame: Frame, key: Key, value: Node) {
         let (graph, cells, axes) = (frame.graph, frame.cells(), axes_of(&key));
-        graph.spend(self.patches.len() / 8);
-        self.patches.retain(|(patch, _)| !contains(&key, patch));
+        let (mut near, point) = (self.near(&key), point(&key));
+        graph.spend(near.len() / 8);
+        match &point {
+            Some(point) if self.points.contains_key(point) => {
+                return self.patches[near.start].1 = value;
+            }
+            Some(_) => {}
+            None => self.points.clear(),
+        }
+        if self.patches[near.clone()].iter().any(|(patch, _)| contains(&key, patch)) {
+            near.end -=
+                self.patches.extract_if(near.clone(), |(patch, _)| contains(&key, patch)).count();
+        }
         if contains(&key, &whole(frame.shape)) {
             self.base = Node::Number(0.0, value.dtype());
             if value.axes().is_empty() {
@@ -258,8 +291,10 @@ impl Content {
         };
         if !is_plain(&self.base, &cells)
             || !is_plain(&value, &axes)
-            || self.patches.iter().any(|(patch, _)| may_meet(patch, &key))
+            || self.patches[near].iter().any(|(patch, _)| may_meet(patch, &key))
         {
+            let place = self.points.len();
+            self.points.extend(point.map(|point| (point, place)));
             return self.patches.push((key, value));
         }
         let offset =

@@ -58,6 +58,8 @@ pub struct Table {
     pub birth: Birth,
     /// Otherwise it is of strings.
     pub is_of_slots: bool,
+    /// Whether an omitted routine may have left an array here that does not begin at 1.
+    pub has_lost_bounds: Cell<bool>,
     cells: RefCell<Vec<Entry>>,
 }
 
@@ -93,6 +95,8 @@ pub struct Lane {
     pub axis: Axis,
     began: u64,
     mask: Mask,
+    /// Its turns have no order to keep.
+    is_forall: bool,
 }
 
 enum Undo {
@@ -116,6 +120,8 @@ pub struct Trial {
 pub struct Memory {
     pub graph: Graph,
     pub mask: Cell<Mask>,
+    /// Within WHERE, the elements of the present expression that are computed.
+    pub guard: Cell<Mask>,
     clock: Cell<u64>,
     lanes: RefCell<Vec<Lane>>,
     trials: RefCell<Vec<u64>>,
@@ -155,7 +161,14 @@ impl Store {
 impl Table {
     pub fn new(name: Name, shape: Shape, birth: Birth, is_of_slots: bool, fill: Held) -> Rc<Self> {
         let cells = vec![Entry::from([(Mask::ALWAYS, fill)]); shape.iter().product()];
-        Rc::new(Self { name, shape, birth, is_of_slots, cells: cells.into() })
+        Rc::new(Self {
+            name,
+            shape,
+            birth,
+            is_of_slots,
+            has_lost_bounds: false.into(),
+            cells: cells.into(),
+        })
     }
 }
 
@@ -165,6 +178,7 @@ impl Memory {
         Self {
             graph,
             mask: Mask::ALWAYS.into(),
+            guard: Mask::ALWAYS.into(),
             clock: 0.into(),
             lanes,
             trials,
@@ -211,7 +225,7 @@ impl Memory {
             self.oldest_changed.get(),
         );
         let was_apart = self.is_apart.replace(true);
-        let outcome = Halt::catch(body);
+        let outcome = Halt::catch(|| self.guarded(Mask::ALWAYS, body));
         self.is_apart.set(was_apart);
         self.mask.set(outer.0);
         self.lanes.replace(outer.1);
@@ -225,6 +239,18 @@ impl Memory {
             }
             other => other.raise(),
         })
+    }
+
+    pub fn guarded<T>(&self, guard: Mask, body: impl FnOnce() -> T) -> T {
+        let outer = self.guard.replace(guard);
+        let result = body();
+        self.guard.set(outer);
+        result
+    }
+
+    /// Where what is being computed counts.
+    fn care(&self) -> Mask {
+        self.graph.and(self.mask.get(), self.guard.get())
     }
 
     pub fn read(&self, store: &Rc<Store>, key: &[Part]) -> Node {
@@ -403,10 +429,10 @@ impl Memory {
 
     /// Refuses the statement, or fails the job, if `is_wrong` holds anywhere under the mask.
     pub fn forbid(&self, is_wrong: &Node, message: &dyn Fn() -> String) {
-        let (graph, mask) = (&self.graph, self.mask.get());
         if is_wrong.number() == Some(0.0) {
             return;
         }
+        let (graph, mask) = (&self.graph, self.care());
         let is_wrong = graph.checked(is_wrong);
         if is_wrong.is_known()
             && graph.binary(Binary::And, &graph.possible(mask), &is_wrong).number() == Some(0.0)
@@ -439,11 +465,8 @@ impl Memory {
     pub fn require_set(&self, node: &Node) -> Node {
         let graph = &self.graph;
         if node.may_be_unset() {
-            let bound = graph.select(
-                &graph.possible(self.mask.get()),
-                &graph.shadow(node, true),
-                &0.into(),
-            );
+            let bound =
+                graph.select(&graph.possible(self.care()), &graph.shadow(node, true), &0.into());
             if let Some(what) = graph.blame(&bound) {
                 let is_unset = graph.binary(Binary::Less, &0.into(), &graph.shadow(node, false));
                 self.forbid(&is_unset, &|| format!("this depends on {what}"));
@@ -519,12 +542,21 @@ impl Memory {
         changed
     }
 
-    pub fn open_lane(&self, trial: &Trial, axis: Axis) {
-        self.lanes.borrow_mut().push(Lane { axis, began: trial.began, mask: trial.mask });
+    pub fn open_lane(&self, trial: &Trial, axis: Axis, is_forall: bool) {
+        self.lanes.borrow_mut().push(Lane {
+            axis,
+            began: trial.began,
+            mask: trial.mask,
+            is_forall,
+        });
     }
 
-    /// Ends the innermost lane, unless one of its turns depends on another and `needs_order`.
-    pub fn settle_lane(&self, trial: &Trial, needs_order: bool) {
+    pub fn is_forall(&self, axis: Axis) -> bool {
+        self.lanes.borrow().iter().any(|lane| lane.axis == axis && lane.is_forall)
+    }
+
+    /// Ends the innermost lane, unless one of its turns depends on another.
+    pub fn settle_lane(&self, trial: &Trial) {
         let lane = self.lanes.borrow_mut().pop().expect("one is open");
         let (log, outer) = (self.log.borrow(), self.lanes());
         self.graph.spend((log.len() - trial.log) / 8);
@@ -544,7 +576,7 @@ impl Memory {
                 store,
                 accesses,
             })
-            .settle(needs_order)
+            .settle(!lane.is_forall)
             {
                 Halt::Carried(
                     lane.axis,

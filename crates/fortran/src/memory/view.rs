@@ -220,13 +220,33 @@ impl View {
         self
     }
 
-    pub fn is_same_storage(&self, other: &Self) -> bool {
-        let same_data = match (&self.data, &other.data) {
+    /// As ASSOCIATED tells it, however each view came to them.
+    pub fn has_the_elements_of(&self, graph: &Graph, other: &Self) -> bool {
+        if !self.has_the_data_of(other) || self.shape() != other.shape() || self.size() == 0 {
+            return false;
+        }
+        let agree = |(a, b): (&Part, &Part)| {
+            let is_equal = graph.binary(Binary::Equal, &a.node(graph), &b.node(graph));
+            require!(
+                a == b || is_equal.is_known() && !is_equal.axes().iter().any(|axis| axis.is_lane()),
+                "whether these are associated depends on the model's state, or on a loop's turn"
+            );
+            a == b || is_equal.number() == Some(1.0)
+        };
+        self.first_character == other.first_character
+            && self.key(graph).iter().zip(&other.key(graph)).all(agree)
+    }
+
+    fn has_the_data_of(&self, other: &Self) -> bool {
+        match (&self.data, &other.data) {
             (Data::Numbers(a), Data::Numbers(b)) => Rc::ptr_eq(a, b),
             (Data::Cells(a), Data::Cells(b)) => Rc::ptr_eq(a, b),
             (Data::Fields(a), Data::Fields(b)) => Rc::ptr_eq(a, b),
             _ => false,
-        };
+        }
+    }
+
+    fn is_same_storage(&self, other: &Self) -> bool {
         let same = |pair: (&Dimension, &Dimension)| match pair {
             (Dimension::Fixed(a), Dimension::Fixed(b)) => a == b,
             (
@@ -236,7 +256,7 @@ impl View {
             _ => false,
         };
         let sequence = |view: &Self| view.map.sequence.as_ref().map(Rc::as_ptr);
-        same_data
+        self.has_the_data_of(other)
             && sequence(self) == sequence(other)
             && self.map.dimensions.iter().zip(&other.map.dimensions).all(same)
     }

@@ -12,6 +12,9 @@ const MOST_BYTES: usize = 16 << 20;
 const MOST_STATEMENT_BYTES: usize = 1 << 18;
 const MOST_NESTED_INCLUDES: usize = 16;
 const FIXED_COLUMNS: usize = 72;
+/// It is longer than a source's own names may be.
+pub(super) const BLANK_COMMON: &str =
+    "the_block_of_common_that_has_no_name_of_its_own_and_is_called_blank";
 pub(super) const MPI_CONSTANTS: &str = include_str!("mpif.h");
 
 #[derive(Default)]
@@ -35,7 +38,7 @@ impl Lines {
         let mut text = lines.read(path)?;
         let has_directives =
             text.split(|&c| c == b'\n').any(|line| line.trim_ascii().starts_with(b"#"));
-        if has_directives || !how.defines.is_empty() {
+        if has_directives || uses_a_macro(&text, is_fixed, how) {
             text = preprocessed(path, how)?;
         }
         lines.add(path, &text, is_fixed, how, 0)?;
@@ -148,7 +151,7 @@ impl Lines {
 
     fn add_statement(&mut self, site: &Site, statement: &str) {
         let (label, rest) = labelled(statement);
-        let rest = &self.without_end_label(rest);
+        let rest = &with_blank_common_named(with_plain_forall_mask(self.without_end_label(rest)));
         let Some(label) = label.filter(|_| !rest.starts_with("format('")) else {
             return self.push(site, if label.is_some() { statement } else { rest });
         };
@@ -190,6 +193,43 @@ impl Lines {
     }
 }
 
+/// The parser takes only an operation as the mask of a FORALL.
+fn with_plain_forall_mask(mut statement: String) -> String {
+    let header = |(at, word): (usize, &str)| {
+        let rest = statement[at + word.len()..].trim_start().strip_prefix('(')?;
+        (!statement[..at].ends_with(is_in_name)).then(|| statement.len() - rest.len())
+    };
+    let Some(first) = statement.match_indices("forall").find_map(header) else { return statement };
+    let (mut depth, mut item, mut has_control, mut is_control) = (0, first, false, false);
+    for at in first..statement.len() {
+        match (statement.as_bytes()[at], depth) {
+            (b'(' | b'[', _) => depth += 1,
+            (b')', 0) => {
+                if has_control && !is_control {
+                    statement.insert_str(at, ") .and. .true.");
+                    statement.insert(item, '(');
+                }
+                break;
+            }
+            (b')' | b']', _) => depth -= 1,
+            (b':', 0) => is_control = statement[item..at].contains('='),
+            (b',', 0) => (item, has_control, is_control) = (at + 1, is_control, false),
+            _ => {}
+        }
+    }
+    statement
+}
+
+/// The parser takes the slashes of `common // a` for an operator.
+fn with_blank_common_named(statement: String) -> String {
+    match statement.strip_prefix("common").filter(|rest| rest.starts_with([' ', '/'])) {
+        Some(rest) if !rest.contains('=') => {
+            format!("common {}", rest.replace(' ', "").replace("//", &format!("/{BLANK_COMMON}/")))
+        }
+        _ => statement,
+    }
+}
+
 fn is_quote(c: u8) -> bool {
     c == b'\'' || c == b'"'
 }
@@ -217,6 +257,15 @@ fn labelled(statement: &str) -> (Option<u32>, &str) {
         Ok(label) => (Some(label), rest.trim()),
         Err(_) => (None, statement),
     }
+}
+
+/// No other file may meet the preprocessor, which would take parts of its comments for C's own.
+fn uses_a_macro(text: &[u8], is_fixed: bool, how: &Reading) -> bool {
+    let names = Vec::from_iter(how.defines.iter().filter_map(|each| each.split(['=', '(']).next()));
+    text.split(|&c| c == b'\n')
+        .filter(|line| !(is_fixed && line.first().is_some_and(|c| b"cC*".contains(c))))
+        .flat_map(|line| without_comment(line, &mut None).split(|&c| !is_in_name(c.into())))
+        .any(|word| names.iter().any(|name| name.as_bytes() == word))
 }
 
 fn preprocessed(path: &Path, how: &Reading) -> Result<Vec<u8>, String> {

@@ -118,7 +118,15 @@ impl Reader<'_> {
                     [Operator::Less, Operator::Equal, Operator::Greater].map(|test| (test, 0));
                 self.choice_of_labels(node, *parts.first()?, tests, &parts[1..])?
             }
-            "stop_statement" => Action::Stop,
+            "stop_statement" if self.text(node).starts_with("error") => {
+                Action::Stop(Some(Expr::integer(1)))
+            }
+            "stop_statement" => Action::Stop(
+                parts
+                    .iter()
+                    .find(|part| part.kind() != "keyword_argument")
+                    .map(|&code| self.expression(code)),
+            ),
             "allocate_statement" => {
                 let ty = field(node, "type").map(|ty| self.type_spec(ty));
                 let paths = fields(node, "allocation")
@@ -232,7 +240,7 @@ impl Reader<'_> {
         is_forall: bool,
     ) -> Option<Action> {
         let (mut unit, mut body) =
-            (Unit { site: self.site(node), ..Unit::default() }, self.body(body));
+            (Unit { site: self.site(node), is_forall, ..Unit::default() }, self.body(body));
         if let Some(test) = test {
             let branch = Branch { site: self.site(node), test: Some(self.expression(test)), body };
             body = vec![self.at(node, Action::If(vec![branch]))];

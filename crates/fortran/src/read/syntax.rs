@@ -123,7 +123,8 @@ pub enum Action {
     Named(Name, Body),
     Label(Label),
     Jump(Jump),
-    Stop,
+    /// With the program's status, or its message.
+    Stop(Option<Expr>),
     Allocate(Option<TypeSpec>, Vec<Path>, Vec<Argument>),
     Deallocate(Vec<Path>, Vec<Argument>),
     /// An input or output statement, by its first word.
@@ -177,6 +178,8 @@ pub struct Unit {
     pub dummies: Vec<Name>,
     pub result: Option<Name>,
     pub is_elemental: bool,
+    /// Whether it is the block that holds a FORALL's counters.
+    pub is_forall: bool,
     pub uses: Vec<Use>,
     /// Ranges of first letters with their types. IMPLICIT NONE gives all of them none.
     pub implicit: Vec<(u8, u8, Option<TypeSpec>)>,

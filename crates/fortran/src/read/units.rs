@@ -1,5 +1,6 @@
 //! Reads programs, modules and procedures, with their declarations.
 
+use super::lines::BLANK_COMMON;
 use super::syntax::*;
 use super::{MOST_DEPTH, Reader, child, children, field, fields};
 use rustc_hash::FxHashMap;
@@ -137,6 +138,7 @@ impl Reader<'_> {
                         "variable_group" => self.word(members.remove(0)),
                         _ => Name::default(),
                     };
+                    let block = if &*block == BLANK_COMMON { Name::default() } else { block };
                     for member in members {
                         let declaration = self.declarator(unit, member)?;
                         declaration.common = Some(block.clone());

@@ -103,6 +103,16 @@ impl Machine {
         matches!(ty, Real(4) | Complex(4)) && !self.source.promotes
     }
 
+    /// The type as the program's build has it. A variable keeps the kind that it was declared with, so
+    /// that a generic name can still tell its procedures apart.
+    pub(super) fn promoted(&self, ty: Numeric) -> Numeric {
+        match ty {
+            Real(_) if self.source.promotes => Real(8),
+            Complex(_) if self.source.promotes => Complex(8),
+            _ => ty,
+        }
+    }
+
     /// A number that is refused only if it reaches a result.
     pub(super) fn spoilt(&self, what: &str, advice: &str) -> f64 {
         self.graph().mark(&format!("{what} at {}{advice}", self.site()))

@@ -19,7 +19,6 @@ impl Machine {
         let graph = self.graph();
         let both = |names| by_name(list, names).map(|each| self.numbers(needed(each)));
         Some(Value::Numbers(match name {
-            "merge" => return Some(self.merge(list)),
             "sum" | "product" | "minval" | "maxval" | "any" | "all" | "count" | "norm2"
             | "minloc" | "maxloc" => self.reduction(name, list),
             "dot_product" => {
@@ -244,10 +243,17 @@ impl Machine {
         );
         for given in [second, third].into_iter().filter_map(|each| self.optional(each)) {
             match self.numbers(given) {
-                given @ Numbers { ty: Logical, .. } => {
+                given @ Numbers { ty: Logical, .. } if mask.is_none() && !is_of_logicals => {
                     mask = Some(Numbers { shape: conformed(&x, &given), ..given })
                 }
-                _ if dimension.is_none() => dimension = Some(self.dimension(given, x.shape.len())),
+                _ if dimension.is_none()
+                    && (mask.is_none()
+                        || list.len() < 3
+                        || list[1].keyword.is_some()
+                        || list[2].keyword.is_some()) =>
+                {
+                    dimension = Some(self.dimension(given, x.shape.len()))
+                }
                 _ => refuse!("only the arguments ({}) can be traced here", names.join(", ")),
             }
         }
@@ -262,6 +268,11 @@ impl Machine {
             "norm2" => x = self.operate(&Operator::Mul, &x, &x),
             _ => {}
         }
+        if matches!((kind, x.ty), (Reduction::Min | Reduction::Max, Real(_)))
+            && !x.shape.contains(&0)
+        {
+            return self.extreme_of_reals(name, kind, &x, mask, dimension);
+        }
         if let Some(mask) = &mask {
             x = x.moved(&x.shape, |node| graph.select(&mask.node, node, &self.idle(kind, &x)));
         }
@@ -274,6 +285,34 @@ impl Machine {
             }
             _ => self.reduced_along(kind, &x, dimension),
         }
+    }
+
+    /// NaN is passed over, as gfortran does, unless nothing else is left.
+    fn extreme_of_reals(
+        &self,
+        name: &str,
+        kind: Reduction,
+        x: &Numbers,
+        mask: Option<Numbers>,
+        dimension: Option<usize>,
+    ) -> Numbers {
+        let (graph, axes) = (self.graph(), axes_of(&x.shape));
+        let worst = Node::from(if kind == Reduction::Min { f64::INFINITY } else { -f64::INFINITY });
+        let mask = mask.map_or(true.into(), |mask| mask.node);
+        let masked = graph.select(&mask, &x.node, &worst);
+        let is_a_number = graph.binary(Binary::Equal, &masked, &masked);
+        let numbers = x.with(graph.select(&is_a_number, &masked, &worst), x.ty);
+        let counts = graph.binary(Binary::And, &mask, &is_a_number);
+        if name.ends_with("loc") {
+            let over = dimension.map_or(&axes[..], |at| &axes[at..=at]);
+            let may_win =
+                graph.select(&graph.reduce(Reduction::Max, &counts, over), &counts, &mask);
+            return self.location(kind, &numbers, Some(x.with(may_win, Logical)), dimension);
+        }
+        let any = |node| self.reduced_along(Reduction::Max, &x.with(node, Logical), dimension).node;
+        let found = self.reduced_along(kind, &numbers, dimension);
+        let otherwise = graph.select(&any(mask), &f64::NAN.into(), &self.idle(kind, x));
+        found.with(graph.select(&any(counts), &found.node, &otherwise), x.ty)
     }
 
     /// Of the first extreme in Fortran's order, or zeros if there is none.

@@ -30,28 +30,32 @@ impl Machine {
                 let formula = (lists[0].iter().map(dummy).collect(), expression.clone());
                 let is_in_place = self.is_among_first_statements(path);
                 require!(
-                    is_in_place && self.entity(name, true).is_none(),
+                    is_in_place && self.entity(name, true).is_none() && !self.gives_a_pointer(name),
                     "`{name}` is not an array here"
                 );
                 return self.scope().set(name, Entity::Formula(formula.into()));
             }
             _ => self.slot_or_storage(path),
         };
-        if mask == self.mask() && self.reduced(path, &target, expression) {
+        if mask == self.mask() && !self.postpones() && self.reduced(path, &target, expression) {
             return;
         }
         let value = self.value(expression);
         if matches!(value, Value::Object(_))
             || !matches!(target.ty, Type::Numeric(_) | Type::Text(_))
         {
-            let actuals = vec![
-                (None, Actual::Storage(target.clone(), None)),
-                (None, Actual::Storage(self.stored(&value), None)),
-            ];
-            if let Some(procedure) = self.generic(&ASSIGNMENT.into(), &actuals) {
+            let with =
+                |source| [target.clone(), source].map(|x| (None, Actual::Storage(x, None))).into();
+            if let Some(procedure) = self.generic(&ASSIGNMENT.into(), &with(self.stored(&value))) {
                 require!(mask == self.mask(), "a defined assignment within WHERE cannot be traced");
-                return drop(self.invoke(&procedure, actuals));
+                require!(
+                    !self.postpones(),
+                    "a defined assignment cannot be traced if its size differs between a FORALL's turns"
+                );
+                // The right side is a value, which the procedure's own stores must not change.
+                return drop(self.invoke(&procedure, with(self.copy_of(&value))));
             }
+            self.require_plain_components(&value);
         }
         if let Type::Slot(declared) = &target.ty
             && declared.declaration.is_allocatable
@@ -60,7 +64,33 @@ impl Machine {
         }
         let target = self.target(target);
         self.require_conformance(&target, &value);
-        self.fill(&target, &value, mask);
+        if self.postpones() {
+            self.postpone(target, value, mask)
+        } else {
+            self.fill(&target, &value, mask)
+        }
+    }
+
+    /// Intrinsic assignment would call the assignments that are bound to its components.
+    fn require_plain_components(&self, value: &Value) {
+        let Value::Object(view @ View { ty: Type::Record(layout), .. }) = value else { return };
+        for (at, component) in layout.components.iter().enumerate() {
+            let parts = match &component.ty {
+                Type::Record(_) => vec![view.field(at)],
+                Type::Slot(slot) if slot.declaration.is_allocatable => {
+                    view.field(at).elements(self.graph()).filter_map(|x| self.pointee(x)).collect()
+                }
+                _ => continue,
+            };
+            for part in parts {
+                let Type::Record(inner) = &part.ty else { continue };
+                require!(
+                    !inner.lineage().any(|each| each.definition.generics.contains_key(ASSIGNMENT)),
+                    "a component with an assignment of its own cannot be traced"
+                );
+                self.deeper(|| self.require_plain_components(&Value::Object(part)));
+            }
+        }
     }
 
     /// Statement functions come before all that runs.
@@ -108,16 +138,7 @@ impl Machine {
             (Type::Record(layout), _, Value::Object(source))
                 if self.accepts(&target.ty, &source.ty) =>
             {
-                for (at, component) in layout.components.iter().enumerate() {
-                    if let Type::Record(inner) = &component.ty {
-                        let is_defined = inner
-                            .lineage()
-                            .any(|each| each.definition.generics.contains_key(ASSIGNMENT));
-                        require!(
-                            !is_defined,
-                            "a component with an assignment of its own cannot be traced"
-                        );
-                    }
+                for at in 0..layout.components.len() {
                     self.deeper(|| {
                         self.fill(&target.field(at), &self.load(&source.field(at)), mask)
                     });
@@ -195,7 +216,7 @@ impl Machine {
             }
             _ => return false,
         };
-        self.reduce_into(target, kind, &terms)
+        self.reduce_into(target, kind, &terms, false)
     }
 
     /// Makes `if (x < s) s = x` one operation likewise.
@@ -218,10 +239,18 @@ impl Machine {
                 _ => return false,
             };
         !self.memory.lanes().is_empty()
-            && self.reduce_into(&self.slot_or_storage(path), kind, &[(&Add, term)])
+            && !self.scope().unit.is_forall
+            && self.reduce_into(&self.slot_or_storage(path), kind, &[(&Add, term)], true)
     }
 
-    fn reduce_into(&self, target: &View, kind: Reduction, terms: &[(&Operator, &Expr)]) -> bool {
+    /// A comparison with NaN is false, so a term that `is_compared` first is passed over if it is NaN.
+    fn reduce_into(
+        &self,
+        target: &View,
+        kind: Reduction,
+        terms: &[(&Operator, &Expr)],
+        is_compared: bool,
+    ) -> bool {
         let (&Type::Numeric(ty), Data::Numbers(store)) = (&target.ty, &target.data) else {
             return false;
         };
@@ -278,15 +307,12 @@ impl Machine {
                 |operator| self.operate(operator, &a, &b),
             )
         };
-        let total = terms.iter().map(term).reduce(both).expect("there is a term");
-        let total = self.memory.reduce(
-            store,
-            &key,
-            &lanes,
-            kind,
-            &total.node,
-            &Node::Number(idle, ty.dtype()),
-        );
+        let mut total = terms.iter().map(term).reduce(both).expect("there is a term").node;
+        let idle = Node::Number(idle, ty.dtype());
+        if is_compared && matches!(ty, Numeric::Real(_)) {
+            total = graph.select(&graph.binary(Binary::Equal, &total, &total), &total, &idle);
+        }
+        let total = self.memory.reduce(store, &key, &lanes, kind, &total, &idle);
         if let Numeric::Integer(_) = ty {
             self.memory.require_set(&self.fitted(graph.checked(&total), ty));
         }
@@ -456,6 +482,9 @@ impl Machine {
     }
 
     fn report(&self, options: &[Argument], failure: Option<String>) {
+        if let Some(message) = keyword(options, "errmsg").filter(|_| failure.is_some()) {
+            self.assign(&self.storage(message), &Value::Text(Err(0)));
+        }
         match (keyword(options, "stat"), failure) {
             (Some(status), failure) => {
                 self.assign(&self.storage(status), &i64::from(failure.is_some()).into())

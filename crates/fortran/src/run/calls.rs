@@ -1,13 +1,14 @@
 //! Calls of the source's procedures. Arguments share their storage, as they do when compiled.
 
 use super::Machine;
+use super::arithmetic::Numbers;
 use super::declarations::Layout;
 use super::expressions::{Located, Origin, Value};
 use super::given::Given;
 use super::names::{Entity, Scope};
-use crate::graph::{Axes, Node};
+use crate::graph::{Axes, Mask, Node};
 use crate::halt::{refuse, require};
-use crate::memory::{Subscript, Type, View};
+use crate::memory::{Numeric, Subscript, Type, View};
 use crate::read::syntax::*;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -31,6 +32,10 @@ pub enum Actual {
 /// Each with its keyword, if it has one.
 pub type Actuals = Vec<(Option<Name>, Actual)>;
 
+/// The order in which a generic name's procedures are tried: whether kinds of reals must be the same
+/// as they are declared, and whether the procedure is elemental.
+const PREFERENCES: [(bool, bool); 4] = [(true, false), (true, true), (false, false), (false, true)];
+
 impl Machine {
     pub(super) fn actual(&self, expression: &Expr) -> Actual {
         let path = match expression {
@@ -48,10 +53,14 @@ impl Machine {
                 self.procedure(&self.scope(), name)
                     .unwrap_or_else(|| refuse!("{}", self.undeclared(name))),
             ),
-            Located::Call(object, segment) => Actual::Storage(
-                self.stored(&self.deeper(|| self.function(object, segment))).counted_from_one(),
-                None,
-            ),
+            Located::Call(object, segment) => {
+                let view = match self.deeper(|| self.function(object, segment)) {
+                    // A pointer that a function gives stands for its target, as a variable would.
+                    Value::Object(pointer @ View { ty: Type::Slot(_), .. }) => pointer,
+                    value => self.stored(&value).counted_from_one(),
+                };
+                Actual::Storage(view, None)
+            }
         }
     }
 
@@ -74,12 +83,21 @@ impl Machine {
         self.owner(name).is_none_or(is_only_typed)
     }
 
+    pub(super) fn gives_a_pointer(&self, name: &Name) -> bool {
+        let procedures =
+            self.procedure(&self.scope(), name).into_iter().chain(self.specifics(name));
+        procedures
+            .map(|each| each.unit)
+            .any(|unit| unit.result.as_ref().is_some_and(|result| unit.declared[result].is_pointer))
+    }
+
+    /// A pointer is given as itself, and not yet as its target.
     pub(super) fn function(&self, object: Option<View>, segment: &Segment) -> Value {
         let name = &segment.name;
         let [list] = &segment.lists[..] else { refuse!("`{name}` is not a variable here") };
         if object.is_none() {
             if let Some(Entity::Formula(formula)) = self.entity(name, true) {
-                return self.formula(name, &formula, list);
+                return self.unguarded(|| self.formula(name, &formula, list));
             }
             if self.may_be_intrinsic(name)
                 && let Some(value) = self.intrinsic_function(name, list)
@@ -87,9 +105,20 @@ impl Machine {
                 return value;
             }
         }
-        self.load(&self.target(
-            self.call(object, segment).unwrap_or_else(|| refuse!("`{name}` is not a function")),
-        ))
+        let is_elemental = || {
+            let mut all = self.specifics(name);
+            all.extend(self.procedure(&self.scope(), name));
+            !all.is_empty() && all.iter().all(|each| each.unit.is_elemental)
+        };
+        let guard = Some(self.memory.guard.get())
+            .filter(|&guard| guard != Mask::ALWAYS && object.is_none() && is_elemental());
+        let result =
+            self.memory.guarded(guard.unwrap_or(Mask::ALWAYS), || self.call(object, segment));
+        let result = result.unwrap_or_else(|| refuse!("`{name}` is not a function"));
+        match &result.ty {
+            Type::Slot(slot) if slot.declaration.is_pointer => Value::Object(result),
+            _ => self.load(&self.target(result)),
+        }
     }
 
     pub(super) fn subroutine(&self, path: &Path) {
@@ -271,30 +300,24 @@ impl Machine {
             (procedure, actuals)
         };
         let candidates = Vec::from_iter(self.bindings(layout, name).into_iter().map(with_object));
-        let fitting = |is_elemental| {
-            candidates.iter().find(|(procedure, actuals)| {
-                procedure.unit.is_elemental == is_elemental && self.fits(procedure, actuals)
+        PREFERENCES
+            .iter()
+            .find_map(|&how| {
+                candidates.iter().find(|(each, actuals)| self.fits(each, actuals, how))
             })
-        };
-        fitting(false)
-            .or_else(|| fitting(true))
             .or(candidates.first().filter(|_| candidates.len() == 1))
             .cloned()
     }
 
     pub(super) fn fitting(&self, specifics: &[Procedure], actuals: &Actuals) -> Option<Procedure> {
-        let fitting = |is_elemental| {
-            specifics
-                .iter()
-                .find(|each| each.unit.is_elemental == is_elemental && self.fits(each, actuals))
-        };
-        fitting(false).or_else(|| fitting(true)).cloned()
+        let fitting = |&how| specifics.iter().find(|each| self.fits(each, actuals, how));
+        PREFERENCES.iter().find_map(fitting).cloned()
     }
 
     /// Whether a variable of the first type can stand for one of the second.
     pub(super) fn accepts(&self, dummy: &Type, actual: &Type) -> bool {
         match (dummy, actual) {
-            (Type::Numeric(a), Type::Numeric(b)) => a == b,
+            (&Type::Numeric(a), &Type::Numeric(b)) => self.promoted(a) == self.promoted(b),
             (Type::Text(_), Type::Text(_)) => true,
             (Type::Record(a), Type::Record(b)) => b.lineage().any(|each| each.is(a)),
             _ => false,
@@ -310,14 +333,26 @@ impl Machine {
         )
     }
 
-    fn fits(&self, procedure: &Procedure, actuals: &Actuals) -> bool {
+    fn fits(
+        &self,
+        procedure: &Procedure,
+        actuals: &Actuals,
+        (is_exact, is_elemental): (bool, bool),
+    ) -> bool {
+        if procedure.unit.is_elemental != is_elemental || !is_exact && !self.source.promotes {
+            return false;
+        }
         let Ok(actuals) = ordered(&procedure.unit, actuals) else { return false };
         let (unit, scope) =
             (&procedure.unit, Scope::lasting(procedure.unit.clone(), procedure.host.clone()));
         let fits = |(name, actual): (&Name, &Actual)| {
             let dummy = &unit.declared[name];
             let takes = |rank: usize| unit.is_elemental || rank == dummy.extents.len();
-            let sort = || self.within(&scope, || self.sort_of(dummy));
+            let as_compared = |ty| match ty {
+                Type::Numeric(numeric) if !is_exact => Type::Numeric(self.promoted(numeric)),
+                _ => ty,
+            };
+            let sort = || as_compared(self.within(&scope, || self.sort_of(dummy)));
             let is_wider = || matches!(dummy.ty.as_ref().and_then(|spec| spec.kind.as_ref()), Some(kind) if self.within(&scope, || self.integer(kind)) > 8);
             match actual {
                 Actual::Procedure(_) => dummy.is_external,
@@ -325,7 +360,11 @@ impl Machine {
                 _ if dummy.is_external || is_wider() => false,
                 Actual::Storage(view, _) => {
                     let (ty, rank) = self.profile(view);
-                    takes(rank) && self.accepts(&sort(), &ty)
+                    takes(rank)
+                        && match (sort(), as_compared(ty)) {
+                            (Type::Numeric(a), Type::Numeric(b)) => a == b,
+                            (a, b) => self.accepts(&a, &b),
+                        }
                 }
                 Actual::Given(given, columns) => {
                     given.suits(&sort())
@@ -351,7 +390,7 @@ impl Machine {
         };
         let arrays = Vec::from_iter(actuals.iter().map(array));
         let Some(shape) = arrays.iter().flatten().next().map(View::shape) else {
-            let scope = self.run(procedure, actuals);
+            let scope = self.unguarded(|| self.run(procedure, actuals));
             let result = procedure
                 .unit
                 .result
@@ -371,10 +410,27 @@ impl Machine {
             scope.clear();
             self.temporary(&ty, &shape)
         });
-        self.for_each_element(&shape, &[], &|indices| {
+        let guard = Some(self.memory.guard.get()).filter(|&guard| guard != Mask::ALWAYS);
+        let guard = guard.map(|guard| {
+            if let Some(result @ View { ty: Type::Numeric(ty), .. }) = &result {
+                self.assign(result, &if *ty == Numeric::Logical { false.into() } else { 0.into() });
+            }
+            let test = Numbers::scalar(self.graph().test(guard), Numeric::Logical);
+            self.copy_of(&Numbers { shape: shape.clone(), ..test }.into())
+        });
+        let call = |indices: &[Node]| {
             let element = |array: &View| {
                 array.section(self.graph(), indices.iter().cloned().map(Subscript::At))
             };
+            let entry = self.mask();
+            if let Some(guard) = &guard {
+                self.memory
+                    .mask
+                    .set(self.graph().and(entry, self.holds(self.load(&element(guard)))));
+                if self.graph().is_dead(self.mask()) {
+                    return self.memory.mask.set(entry);
+                }
+            }
             let own = arrays.iter().zip(&actuals).map(|(array, actual)| {
                 array.as_ref().map_or(actual.clone(), |array| Actual::Storage(element(array), None))
             });
@@ -383,7 +439,9 @@ impl Machine {
                 .iter()
                 .zip(found)
                 .for_each(|(result, found)| self.assign(&element(result), &self.load(&found)));
-        });
+            self.memory.mask.set(entry);
+        };
+        self.unguarded(|| self.for_each_element(&shape, &[], &call));
         result
     }
 

@@ -3,7 +3,6 @@
 
 use super::Machine;
 use crate::graph::{Axes, Axis, Mask, Node};
-use crate::halt::require;
 use crate::memory::{Key, Part, Store, Trial, axes_of};
 use crate::read::syntax::Jump;
 use ebbtide_model::{Binary, DType, Reduction, Slopes, Traced, polling_loop_with};
@@ -18,12 +17,14 @@ pub struct Piece {
     key: Key,
     /// A bound on where it is unset after a turn.
     unset: Node,
+    /// Whether only the job can tell where, so that the loop carries its shadow too.
+    has_shadow: bool,
 }
 
-impl Piece {
-    pub fn axes(&self) -> Axes {
-        axes_of(&self.key)
-    }
+/// Those of each array of a loop's state.
+pub fn axes_of_state(pieces: &[Piece]) -> Vec<Axes> {
+    let axes = |piece: &Piece| vec![axes_of(&piece.key); 1 + usize::from(piece.has_shadow)];
+    pieces.iter().flat_map(axes).collect()
 }
 
 /// What turns have written of one variable.
@@ -81,48 +82,53 @@ impl Changes {
 }
 
 impl Machine {
-    pub(super) fn contents(&self, pieces: &[Piece], care: Mask) -> Vec<Node> {
+    fn contents(&self, pieces: &[Piece], care: Mask) -> Vec<Node> {
         pieces.iter().map(|piece| piece.store.peek(self.graph(), &piece.key, care)).collect()
     }
 
-    /// Gives each piece a new leaf, which is unset where `shadow` says from what the piece holds now.
-    fn renew(&self, pieces: &[Piece], shadow: &dyn Fn(&Node, &Node) -> [Node; 2]) -> Vec<Node> {
-        let graph = self.graph();
-        let leaf = |(piece, now): (&Piece, Node)| {
-            let leaf = graph.leaf(
-                &piece.axes(),
-                now.dtype(),
-                now.dtype() == DType::Float || piece.store.follows_reals.get(),
-            );
-            let [exact, bound] = shadow(&now, &piece.unset);
+    /// The arrays of a loop's state, as they are now.
+    pub(super) fn state(&self, pieces: &[Piece], care: Mask) -> Vec<Node> {
+        let arrays = |(piece, now): (&Piece, Node)| {
+            let shadow = piece.has_shadow.then(|| self.graph().shadow(&now, false));
+            [now].into_iter().chain(shadow)
+        };
+        pieces.iter().zip(self.contents(pieces, care)).flat_map(arrays).collect()
+    }
+
+    /// Gives each array of the state a new leaf. In the first turn, it is unset where it is now.
+    fn renew(&self, pieces: &[Piece], is_first: &Node) -> Vec<Node> {
+        let (graph, mut leaves) = (self.graph(), Vec::new());
+        let may_be_first =
+            is_first.number().map_or_else(|| graph.may_be(is_first, 1.0), |_| is_first.clone());
+        for (piece, now) in pieces.iter().zip(self.contents(pieces, self.mask())) {
+            let (axes, dtype) = (axes_of(&piece.key), now.dtype());
+            let leaf =
+                graph.leaf(&axes, dtype, dtype == DType::Float || piece.store.follows_reals.get());
+            let carried = piece.has_shadow.then(|| graph.leaf(&axes, DType::Int, false));
+            let exact = carried.clone().unwrap_or_else(|| {
+                graph.select(is_first, &graph.shadow(&now, false), &piece.unset)
+            });
+            let first = graph.select(&may_be_first, &graph.shadow(&now, true), &0.into());
+            let bound = graph.binary(Binary::Max, &first, &piece.unset);
             self.memory.write(
                 &piece.store,
                 &piece.key,
                 &graph.doubted(&leaf, &exact, &bound),
                 self.mask(),
             );
-            leaf
-        };
-        pieces.iter().zip(self.contents(pieces, self.mask())).map(leaf).collect()
+            leaves.extend([leaf].into_iter().chain(carried));
+        }
+        leaves
     }
 
     /// Makes the state that of any turn's start. `is_first` says whether it is the first.
     pub(super) fn begin_turn(&self, pieces: &[Piece], is_first: &Node) -> (Trial, Vec<Node>) {
-        let (graph, trial) = (self.graph(), self.memory.begin());
-        let leaves = self.renew(pieces, &|now, later| {
-            let first =
-                graph.select(&graph.may_be(is_first, 1.0), &graph.shadow(now, true), &0.into());
-            [
-                graph.select(is_first, &graph.shadow(now, false), later),
-                graph.binary(Binary::Max, &first, later),
-            ]
-        });
-        (trial, leaves)
+        (self.memory.begin(), self.renew(pieces, is_first))
     }
 
     /// Makes the state that of the loop's end, which has taken a turn wherever the mask holds.
     pub(super) fn end_loop(&self, pieces: &[Piece]) -> Vec<Node> {
-        self.renew(pieces, &|_, later| [later.clone(), later.clone()])
+        self.renew(pieces, &false.into())
     }
 
     /// Gives the state, and all that the turns need of what was made before this moment.
@@ -160,6 +166,7 @@ impl Machine {
                     store: each.store.clone(),
                     key,
                     unset: 0.into(),
+                    has_shadow: false,
                 }))
             };
             let candidates = Vec::from_iter(changes.iter().map(piece_of));
@@ -169,7 +176,7 @@ impl Machine {
             self.memory.undo(&trial);
             self.return_to(position);
 
-            let (mut next, mut is_settled) = (Vec::new(), true);
+            let (mut next, mut shadows, mut is_settled) = (Vec::new(), Vec::new(), true);
             for (table, at, before) in cells {
                 is_settled &= before.is_none();
                 self.memory.forget(&table, at);
@@ -186,6 +193,11 @@ impl Machine {
                 for (piece, after) in own.into_iter().zip(after).filter(|_| each.is_state) {
                     let unset =
                         graph.reduce(Reduction::Max, &graph.shadow(after, true), &[Axis::PHASE]);
+                    shadows.push(if unset.number() == Some(0.0) {
+                        unset.clone()
+                    } else {
+                        graph.shadow(after, false)
+                    });
                     next.push(Piece { unset, ..piece });
                 }
             }
@@ -200,12 +212,16 @@ impl Machine {
                 } else {
                     0.into()
                 };
+                let is_exact =
+                    graph.binary(Binary::Equal, &shadows[at], &new.unset).number() == Some(1.0);
+                new.has_shadow = is_complete && (pieces[at].has_shadow || !is_exact);
                 is_settled &= is_complete
+                    && new.has_shadow == pieces[at].has_shadow
                     && graph.binary(Binary::Equal, &new.unset, &pieces[at].unset).number()
                         == Some(1.0);
             }
             if is_settled && next.len() == pieces.len() {
-                let needs = effects.iter().flat_map(|effect| &effect.needs);
+                let needs = effects.iter().flat_map(|effect| &effect.needs).chain(&shadows);
                 return (
                     pieces,
                     graph.older(after.iter().flatten().chain(needs).chain([&goes_on]), moment),
@@ -236,16 +252,15 @@ impl Machine {
         };
         let (moment, is_first) = (graph.moment(), graph.leaf(&[], DType::Bool, false));
         let (pieces, mut needs) = self.find_state(moment, &is_first, &turn);
-        let (starts, begins) = (self.contents(&pieces, entry), graph.test(entry));
+        let (starts, begins) = (self.state(&pieces, entry), graph.test(entry));
         let (trial, leaves) = self.begin_turn(&pieces, &is_first);
         let goes_on = turn();
-        let (nexts, effects) =
-            (self.contents(&pieces, entry), self.memory.take_effects(Some(&trial)));
+        let (nexts, effects) = (self.state(&pieces, entry), self.memory.take_effects(Some(&trial)));
         self.memory.undo(&trial);
         self.assumed.set(outer);
         needs.extend(starts.iter().chain([&begins]).cloned());
 
-        let (ends, axes) = (self.end_loop(&pieces), Vec::from_iter(pieces.iter().map(Piece::axes)));
+        let (ends, axes) = (self.end_loop(&pieces), axes_of_state(&pieces));
         let slopes = if self.options.means_turns { Slopes::Turns } else { Slopes::Unstated };
         self.memory.add_effect(needs, move |graph| {
             let traced = |goes_on: &Node, state: &[Node]| -> Vec<Traced> {
@@ -276,7 +291,6 @@ impl Machine {
         });
 
         let (exits, which) = (exits.into_inner(), self.load(&exit).numbers());
-        require!(!exits.is_empty(), "this loop never ends");
         let mut rest = entry;
         for (place, jump) in exits.iter().enumerate() {
             let is_this =
@@ -285,6 +299,7 @@ impl Machine {
             self.jumps.borrow_mut().push((jump.clone(), taken));
             rest = graph.without(rest, taken);
         }
-        self.memory.mask.set(Mask::NEVER);
+        // If no turn can leave the loop, the job fails once it begins one.
+        self.memory.mask.set(rest);
     }
 }

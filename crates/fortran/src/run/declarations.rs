@@ -202,12 +202,34 @@ impl Machine {
     }
 
     pub(super) fn numeric(&self, base: &Base, kind: Option<&Expr>) -> Numeric {
-        match (base, kind.map_or(4, |kind| self.integer(kind))) {
+        match (base, kind.map_or(4, |kind| self.declared_kind(kind))) {
             (Base::Logical, _) => Numeric::Logical,
             (Base::Integer, kind @ (1 | 2 | 4 | 8)) => Numeric::Integer(kind as u8),
             (Base::Real, kind @ (4 | 8)) => Numeric::Real(kind as u8),
             (Base::Complex, kind @ (4 | 8)) => Numeric::Complex(kind as u8),
             (_, kind) => refuse!("numbers of kind {kind} cannot be traced"),
+        }
+    }
+
+    /// What a kind would be if reals were not promoted.
+    fn declared_kind(&self, kind: &Expr) -> i64 {
+        let (Expr::Path(path), true) = (kind, self.source.promotes) else {
+            return self.integer(kind);
+        };
+        match (&path[..], &self.owner(&path[0].name)) {
+            ([Segment { name, lists }], None) if &**name == "kind" && lists.len() == 1 => {
+                super::arithmetic::Numbers::scalar(0, self.numeric_of(&lists[0])).kind().into()
+            }
+            ([Segment { lists, .. }], Some((owner, own)))
+                if lists.is_empty()
+                    && let Some(
+                        constant @ Declaration { start: Some(start), is_parameter: true, .. },
+                    ) = owner.unit.declared.get(own)
+                    && self.within(owner, || self.replacement(constant)).is_none() =>
+            {
+                self.within(owner, || self.declared_kind(start))
+            }
+            _ => self.integer(kind),
         }
     }
 

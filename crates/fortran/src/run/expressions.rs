@@ -4,7 +4,7 @@ use super::Machine;
 use super::arithmetic::Numbers;
 use super::calls::Actual;
 use super::names::Entity;
-use crate::graph::{Axis, Node, Place, Shape};
+use crate::graph::{Axis, Mask, Node, Place, Shape};
 use crate::halt::{Halt, refuse, require};
 use crate::memory::{Data, Held, Numeric, Part, Subscript, Table, Type, View};
 use crate::read::syntax::*;
@@ -81,6 +81,9 @@ fn is_range(list: &[Argument]) -> bool {
 impl Machine {
     pub(super) fn value(&self, expression: &Expr) -> Value {
         match expression {
+            _ if self.memory.guard.get() != Mask::ALWAYS && self.takes_whole_arrays(expression) => {
+                self.unguarded(|| self.value(expression))
+            }
             Expr::Integer(number, kind) => {
                 let ty = self.numeric(&Base::Integer, kind.as_deref());
                 Numbers::scalar(self.fitted((*number).into(), ty), ty).into()
@@ -107,6 +110,12 @@ impl Machine {
         }
     }
 
+    /// Of a constructor or an operation. A function tells for itself.
+    fn takes_whole_arrays(&self, expression: &Expr) -> bool {
+        matches!(expression, Expr::Array(..))
+            || expression.operators().into_iter().any(|each| self.may_be_defined(each, expression))
+    }
+
     fn complex_literal(&self, parts: &[Expr; 2]) -> Value {
         let [real, imaginary] = self.alike(&self.numbers(&parts[0]), &self.numbers(&parts[1]));
         let ty = Numeric::Real(if let Numeric::Real(kind) = real.ty { kind } else { 4 });
@@ -120,7 +129,10 @@ impl Machine {
                 "the argument `{}` is not present, or what was given for it is not allocated",
                 path[0].name
             ),
-            Located::Call(object, segment) => self.function(object, segment),
+            Located::Call(object, segment) => match self.function(object, segment) {
+                Value::Object(view) => self.load(&self.target(view)),
+                value => value,
+            },
         }
     }
 
@@ -227,7 +239,7 @@ impl Machine {
     }
 
     /// False only if it is surely a scalar.
-    fn may_be_an_array(&self, expression: &Expr) -> bool {
+    pub(super) fn may_be_an_array(&self, expression: &Expr) -> bool {
         match expression {
             Expr::Parenthesis(inner) | Expr::Unary(_, inner) => self.may_be_an_array(inner),
             Expr::Chain(first, rest) => {
@@ -464,6 +476,12 @@ impl Machine {
         })
     }
 
+    /// The target of what an expression gave. Only a variable keeps its lower bounds.
+    pub(super) fn named_by(&self, expression: &Expr, view: View) -> View {
+        let is_a_call = matches!((expression, &view.ty), (Expr::Path(path), Type::Slot(_)) if !path[path.len() - 1].lists.is_empty());
+        if is_a_call { self.target(view).counted_from_one() } else { self.target(view) }
+    }
+
     /// The variable that an expression must be.
     pub(super) fn storage(&self, expression: &Expr) -> View {
         let Expr::Path(path) = expression else { refuse!("a variable is needed here") };
@@ -562,7 +580,7 @@ impl Machine {
 
     fn subscripts(&self, array: &View, list: &[Argument], name: &str) -> SmallVec<[Subscript; 4]> {
         let graph = self.graph();
-        let subscript = |(at, (argument, (&lower, len))): (usize, (&Argument, (&i64, usize)))| {
+        let subscript = |at: usize, argument: &Argument, lower: i64, len: usize| {
             let upper = lower + len as i64 - 1;
             let require_inside = |index: &Node| {
                 let (least, most) = index.range();
@@ -603,6 +621,17 @@ impl Machine {
                 _ => refuse!("a subscript cannot have several dimensions"),
             }
         };
-        list.iter().zip(array.lower.iter().zip(array.shape())).enumerate().map(subscript).collect()
+        // A vector subscript lies along the first dimension, wherever it stands. Unless that is the
+        // section's too, a WHERE's mask says nothing of it.
+        let (mut found, mut guard) = (SmallVec::<[_; 4]>::new(), self.memory.guard.get());
+        for (at, (argument, (lower, len))) in
+            list.iter().zip(array.lower.iter().copied().zip(array.shape())).enumerate()
+        {
+            found.push(self.memory.guarded(guard, || subscript(at, argument, lower, len)));
+            if !matches!(found[at], Subscript::At(_)) {
+                guard = Mask::ALWAYS;
+            }
+        }
+        found
     }
 }

@@ -7,7 +7,7 @@ const MOST_EDITS: usize = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Edit {
-    /// Its letter, its width, and the number after its point.
+    /// Its letter, its width, and the number after its point, or else what that means.
     Field(u8, Option<usize>, usize),
     Literal(Vec<u8>),
     Skip(usize),
@@ -27,6 +27,24 @@ fn number(text: &mut &[u8]) -> Option<usize> {
     str::from_utf8(digits).ok()?.parse().ok().map(|number: usize| number.min(MOST_EDITS))
 }
 
+/// What follows a field's letter. It must reach a separator, so that no part is taken for another edit.
+fn field(letter: u8, text: &mut &[u8]) -> Option<Edit> {
+    let takes = |text: &mut &[u8], signs: &[u8]| {
+        let rest = text.trim_ascii_start().split_first();
+        rest.filter(|(sign, _)| signs.contains(sign)).map(|(_, rest)| *text = rest).is_some()
+    };
+    _ = letter == b'e' && takes(text, b"sSnN");
+    let width = number(text);
+    let decimals = if takes(text, b".") { number(text)? } else { usize::from(letter == b'i') };
+    // The width of the exponent matters only to what is written.
+    if b"eg".contains(&letter) && takes(text, b"eE") {
+        number(text)?;
+    }
+    let is_whole = b",/)'\"".contains(text.trim_ascii_start().first()?);
+    (is_whole && (letter == b'a' || width.is_some()))
+        .then_some(Edit::Field(letter, width, decimals))
+}
+
 impl Format {
     /// `None` if it has an edit that is not known here.
     pub fn parse(text: &[u8]) -> Option<Self> {
@@ -40,7 +58,7 @@ impl Format {
             let (first, before) = (text.first()?.to_ascii_lowercase(), text);
             text = &text[1..];
             let (start, count) = match first {
-                b',' => continue,
+                b',' if count.is_none() => continue,
                 b'(' => {
                     again = if groups.is_empty() { edits.len() } else { again };
                     groups.push((edits.len(), count));
@@ -59,23 +77,7 @@ impl Format {
                         }
                         b'x' => Edit::Skip(1),
                         b'/' => Edit::NextRecord,
-                        b'a' | b'i' | b'l' | b'f' | b'e' | b'd' | b'g' => {
-                            text = text
-                                .strip_prefix(b"s")
-                                .or(text.strip_prefix(b"S"))
-                                .filter(|_| first == b'e')
-                                .unwrap_or(text);
-                            let width = number(&mut text);
-                            let decimals = text.strip_prefix(b".").and_then(|rest| {
-                                text = rest;
-                                number(&mut text)
-                            });
-                            (first == b'a' || width.is_some()).then_some(Edit::Field(
-                                first,
-                                width,
-                                decimals.unwrap_or(0),
-                            ))?
-                        }
+                        b'a' | b'i' | b'l' | b'f' | b'e' | b'd' | b'g' => field(first, &mut text)?,
                         _ => return None,
                     });
                     (edits.len() - 1, count)
@@ -117,6 +119,8 @@ pub struct Cursor {
     repeats: Option<(usize, Item)>,
     /// Whether a value has been read, and no comma since.
     is_after_value: bool,
+    /// The end of a file counts as a record, which a read has passed once it has met it.
+    pub is_past_end: bool,
 }
 
 impl Cursor {
@@ -148,6 +152,9 @@ impl Cursor {
     }
 
     pub fn previous_record(&mut self) {
+        if std::mem::take(&mut self.is_past_end) {
+            return;
+        }
         self.at = self.text[..self.at.saturating_sub(1)]
             .iter()
             .rposition(|&c| c == b'\n')
@@ -199,6 +206,10 @@ impl Cursor {
             .filter(|word| !word.is_empty())
             .map_or(Item::Null, Item::Word),
         };
+        require!(
+            !matches!(&item, Item::Word(word) if word.contains(&b';')),
+            "compilers differ on whether a semicolon ends a value, so this cannot be read"
+        );
         self.repeats = count.filter(|&count| count > 1).map(|count| (count - 1, item.clone()));
         Some(item)
     }

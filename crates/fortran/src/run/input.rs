@@ -1,49 +1,15 @@
-//! Input and output. Text files are read while tracing, so their numbers are constants of the program.
+//! READ and WRITE. Text files are read while tracing, so their numbers are constants of the program.
 //! What a source writes to a file or the screen is dropped.
 
 use super::Machine;
 use super::arithmetic::Numbers;
 use super::expressions::Value;
+use super::files::Failure;
 use super::formats::{Cursor, Edit, Format, Item, real};
-use super::text::trimmed;
 use crate::graph::Node;
 use crate::halt::{refuse, require};
 use crate::memory::{Numeric, Type, View};
 use crate::read::syntax::*;
-use rustc_hash::{FxHashMap, FxHashSet};
-use std::path::PathBuf;
-
-const STANDARD_INPUT: i64 = 5;
-const MOST_BYTES: u64 = 1 << 30;
-
-#[derive(Default)]
-pub struct Files {
-    /// By unit. A file is read when it is first needed, since most are opened only to be written.
-    open: FxHashMap<i64, (PathBuf, Option<Cursor>)>,
-    written: FxHashSet<PathBuf>,
-    /// Whether something was opened or written where it is not known to happen just once.
-    is_unsure: bool,
-    last_new_unit: i64,
-}
-
-enum Failure {
-    End,
-    Error(String),
-}
-
-impl Files {
-    /// What is open can be read no further.
-    pub fn lose_places(&mut self) {
-        self.open.clear();
-    }
-
-    pub fn with_input(path: Option<PathBuf>) -> Self {
-        Self {
-            open: path.map(|path| (STANDARD_INPUT, (path, None))).into_iter().collect(),
-            ..Self::default()
-        }
-    }
-}
 
 impl Machine {
     /// Whether a statement only writes to a file, and changes no variable.
@@ -62,7 +28,7 @@ impl Machine {
 
     fn is_screen(&self, unit: &Expr) -> bool {
         *unit == Expr::Star
-            || self.is_constant(unit) && !self.files.borrow().open.contains_key(&self.integer(unit))
+            || self.is_constant(unit) && !self.files.borrow().is_open(self.integer(unit))
     }
 
     pub(super) fn transfer(&self, verb: &str, options: &[Argument], items: &[Expr]) {
@@ -71,104 +37,32 @@ impl Machine {
             "read" => self.read(options, items),
             "open" => self.open(options),
             "inquire" => self.inquire(options),
-            "close" | "rewind" | "backspace" if self.runs_once() => {
-                let (unit, mut files) = (self.unit(options), self.files.borrow_mut());
-                match (verb, files.open.get_mut(&unit)) {
-                    ("close", _) => drop(files.open.remove(&unit)),
-                    ("rewind", Some((_, cursor))) => *cursor = None,
-                    (_, Some((_, Some(cursor)))) => cursor.previous_record(),
-                    _ => {}
-                }
-                Ok(())
-            }
+            "close" | "rewind" | "backspace" if self.runs_once() => self.reposition(verb, options),
             "flush" => Ok(()),
             _ => self.lose_track(),
         };
         let status = keyword(options, "iostat").map(|status| self.storage(status));
         let (number, label, reason) = match outcome {
             Ok(()) => return status.iter().for_each(|status| self.assign(status, &0.into())),
+            Err(Failure::Unknown) => {
+                let what = "whether a file is there, which cannot be told while tracing,";
+                require!(
+                    keyword(options, "err").is_none(),
+                    "this depends on {what} so set what it reads in a hook"
+                );
+                return status.iter().for_each(|status| self.spoil(status, self.spoilt(what, "")));
+            }
             Err(Failure::End) => {
                 (-1, keyword(options, "end"), "this reads past the end of its file".into())
             }
             Err(Failure::Error(reason)) => (1, keyword(options, "err"), reason),
         };
         require!(status.is_some() || label.is_some(), "{reason}");
+        if let Some(message) = keyword(options, "iomsg") {
+            self.assign(&self.storage(message), &Value::Text(Err(0)));
+        }
         status.iter().for_each(|status| self.assign(status, &number.into()));
         label.iter().for_each(|label| self.jump(Jump::To(self.integer(label) as Label)));
-    }
-
-    fn lose_track(&self) -> Result<(), Failure> {
-        self.memory.require_order("a statement on a file");
-        self.files.borrow_mut().is_unsure = true;
-        Ok(())
-    }
-
-    fn unit(&self, options: &[Argument]) -> i64 {
-        keyword(options, "unit")
-            .filter(|unit| **unit != Expr::Star)
-            .map_or(STANDARD_INPUT, |unit| self.integer(unit))
-    }
-
-    fn path(&self, name: &Expr) -> PathBuf {
-        self.options.folder.join(&*String::from_utf8_lossy(trimmed(&self.text(name))))
-    }
-
-    fn word(&self, options: &[Argument], name: &str) -> String {
-        keyword(options, name)
-            .map(|value| String::from_utf8_lossy(trimmed(&self.text(value))).to_lowercase())
-            .unwrap_or_default()
-    }
-
-    fn open(&self, options: &[Argument]) -> Result<(), Failure> {
-        let new = keyword(options, "newunit").map(|variable| {
-            self.files.borrow_mut().last_new_unit -= 1;
-            let unit = if self.runs_once() { self.files.borrow().last_new_unit - 10 } else { -10 };
-            self.assign(&self.storage(variable), &unit.into());
-            unit
-        });
-        let has_name = keyword(options, "file")
-            .is_none_or(|name| matches!(self.value(name), Value::Text(Ok(_))));
-        if !self.runs_once() || !has_name {
-            return self.lose_track();
-        }
-        let (unit, status) =
-            (new.unwrap_or_else(|| self.unit(options)), self.word(options, "status"));
-        let path = keyword(options, "file")
-            .map_or(self.options.folder.join(format!("fort.{unit}")), |name| self.path(name));
-        let is_plain = ["access", "position", "blank", "decimal", "pad"].iter().all(|name| {
-            matches!(&*self.word(options, name), "" | "sequential" | "rewind" | "asis")
-        });
-        let mut files = self.files.borrow_mut();
-        if status == "old" && !path.exists() && !files.written.contains(&path) {
-            return Err(Failure::Error(format!("{} does not exist", path.display())));
-        } else if !is_plain || matches!(&*status, "new" | "replace" | "scratch") {
-            files.written.insert(path.clone());
-        }
-        files.open.insert(unit, (path, None));
-        Ok(())
-    }
-
-    fn inquire(&self, options: &[Argument]) -> Result<(), Failure> {
-        let is_sure = self.runs_once() && !self.files.borrow().is_unsure;
-        let path = keyword(options, "file")
-            .filter(|_| is_sure)
-            .map(|name| self.path(name))
-            .filter(|path| !self.files.borrow().written.contains(path));
-        for Argument { keyword: name, value } in options {
-            match (name.as_deref(), &path) {
-                (Some("unit" | "file" | "iostat" | "err"), _) => {}
-                (Some("exist"), Some(path)) => {
-                    self.assign(&self.storage(value), &path.exists().into())
-                }
-                (Some("opened"), None) if is_sure && keyword(options, "unit").is_some() => {
-                    let is_open = [0, 5, 6].contains(&self.unit(options))
-                        || self.files.borrow().open.contains_key(&self.unit(options));
-                    self.assign(&self.storage(value), &is_open.into());
-                }
-                _ => self.spoil(&self.storage(value), self.spoilt("what INQUIRE gives", "")),
-            }
-        }
-        Ok(())
     }
 
     /// The string that stands in place of a unit, if one does.
@@ -213,20 +107,17 @@ impl Machine {
             let unit = keyword(options, "unit")
                 .filter(|unit| **unit != Expr::Star)
                 .map(|unit| self.numbers(unit).node.number());
-            let files = &mut *self.files.borrow_mut();
-            files.is_unsure |= unit == Some(None);
-            files.written.extend(
-                unit.flatten()
-                    .and_then(|unit| files.open.get(&(unit as i64)))
-                    .map(|(path, _)| path.clone()),
-            );
+            unit.into_iter().for_each(|unit| self.note_write(unit));
             return Ok(());
+        };
+        let is_plain = |each: &Argument| {
+            matches!(each.keyword.as_deref(), Some("unit" | "fmt" | "iostat" | "iomsg" | "err"))
         };
         let mut values = Vec::new();
         self.each_item(items, false, &mut |item| values.push(self.value(item)));
         let text = keyword(options, "fmt")
             .and_then(|format| written(&self.format(format)?, &values))
-            .filter(|_| target.rank() == 0);
+            .filter(|_| target.rank() == 0 && options.iter().all(is_plain));
         self.assign(&target, &text.map_or(Value::Text(Err(0)), Value::text));
         Ok(())
     }
@@ -238,7 +129,7 @@ impl Machine {
         }
     }
 
-    fn namelist(&self, name: &Name) -> Option<(std::rc::Rc<super::names::Scope>, Name)> {
+    pub(super) fn namelist(&self, name: &Name) -> Option<(std::rc::Rc<super::names::Scope>, Name)> {
         self.owner(name).filter(|(owner, own)| owner.unit.namelists.contains_key(own))
     }
 
@@ -268,6 +159,9 @@ impl Machine {
             None => self.cursor(self.unit(options))?,
         };
         let outcome = match format.name().and_then(|name| self.namelist(name)) {
+            _ if cursor.is_past_end => {
+                return Err(Failure::Error("this reads on after the end of its file".into()));
+            }
             _ if cursor.is_at_end() => Err(Failure::End),
             Some((owner, group)) => self.within(&owner, || self.read_namelist(&mut cursor, &group)),
             None if *format == Expr::Star => {
@@ -280,45 +174,11 @@ impl Machine {
             ),
         };
         cursor.next_record();
+        cursor.is_past_end = matches!(outcome, Err(Failure::End));
         if internal.is_none() {
-            self.files
-                .borrow_mut()
-                .open
-                .entry(self.unit(options))
-                .and_modify(|(_, own)| *own = Some(cursor));
+            self.files.borrow_mut().leave_at(self.unit(options), cursor);
         }
         outcome
-    }
-
-    fn cursor(&self, unit: i64) -> Result<Cursor, Failure> {
-        self.require_once("input");
-        let files = self.files.borrow();
-        require!(
-            !files.is_unsure,
-            "a file was opened or moved where the model's state decides, so no more can be read"
-        );
-        let (path, cursor) = files.open.get(&unit).unwrap_or_else(|| {
-            refuse!("no file is open as unit {unit}, or an omitted routine may have read it. For the standard input, give `stdin`")
-        });
-        require!(
-            !files.written.contains(path),
-            "{} is written by the program, or is not plain text, so it cannot be read",
-            path.display()
-        );
-        if let Some(cursor) = cursor {
-            return Ok(cursor.clone());
-        }
-        let size =
-            std::fs::metadata(path).ok().filter(|about| about.is_file()).map(|about| about.len());
-        require!(
-            size.is_some_and(|size| size <= MOST_BYTES),
-            "{} is not a file of at most 1 GiB",
-            path.display()
-        );
-        let mut text = std::fs::read(path)
-            .map_err(|error| Failure::Error(format!("{}: {error}", path.display())))?;
-        text.retain(|&c| c != b'\r');
-        Ok(Cursor::new(text))
     }
 
     fn read_items(
@@ -394,26 +254,32 @@ impl Machine {
     ) -> Result<(), Failure> {
         let (mut at, has_fields) =
             (0, format.edits[format.again..].iter().any(|edit| matches!(edit, Edit::Field(..))));
-        let pass = |cursor: &mut Cursor, edit: &Edit| match edit {
-            Edit::Skip(width) => drop(cursor.field(*width)),
-            Edit::NextRecord => cursor.next_record(),
-            _ => refuse!("this format cannot be read with"),
+        let pass = |cursor: &mut Cursor, edit: &Edit| {
+            match edit {
+                Edit::Skip(width) => drop(cursor.field(*width)),
+                Edit::NextRecord => {
+                    cursor.next_record();
+                    if cursor.is_at_end() {
+                        return Err(Failure::End);
+                    }
+                }
+                _ => refuse!("this format cannot be read with"),
+            }
+            Ok(())
         };
         self.read_items(items, &mut |ty| loop {
             let Some(edit) = format.edits.get(at) else {
                 require!(has_fields, "this format has too few fields");
-                cursor.next_record();
+                pass(cursor, &Edit::NextRecord)?;
                 at = format.again;
-                if cursor.is_at_end() {
-                    return Err(Failure::End);
-                }
                 continue;
             };
             at += 1;
             let &Edit::Field(letter, width, decimals) = edit else {
-                pass(cursor, edit);
+                pass(cursor, edit)?;
                 continue;
             };
+            require!(width != Some(0), "a field without a width cannot be read");
             if let (b'a', &Type::Text(length)) = (letter, ty) {
                 let field = cursor.field(width.unwrap_or(length));
                 return Ok(Item::Quoted(
@@ -429,10 +295,14 @@ impl Machine {
             require!(fits, "this format does not fit a {ty}");
             let word = String::from_utf8_lossy(&cursor.field(width.unwrap_or(0))).replace(' ', "");
             require!(!word.contains(','), "a field with a comma cannot be read with a format");
-            let word = if word.is_empty() && letter != b'l' { "0".into() } else { word };
+            let has_no_digits = match letter {
+                b'i' => word.is_empty(),
+                _ => letter != b'l' && ["", "+", "-", ".", "+.", "-."].contains(&&*word),
+            };
+            let word = if has_no_digits { "0".into() } else { word };
             // Without a point, the last digits are decimals.
             let scaled = real(&word)
-                .filter(|word| !word.contains('.') && !b"il".contains(&letter))
+                .filter(|word| !word.contains(['.', 'n']) && !b"il".contains(&letter))
                 .and_then(|word| {
                     let (digits, exponent) = word.split_once('e').unwrap_or((&word, "0"));
                     Some(format!(
@@ -445,8 +315,7 @@ impl Machine {
         format.edits[at..]
             .iter()
             .take_while(|edit| !matches!(edit, Edit::Field(..)))
-            .for_each(|edit| pass(cursor, edit));
-        Ok(())
+            .try_for_each(|edit| pass(cursor, edit))
     }
 
     fn read_namelist(&self, cursor: &mut Cursor, group: &Name) -> Result<(), Failure> {
@@ -493,7 +362,7 @@ fn written(format: &Format, values: &[Value]) -> Option<Vec<u8>> {
                 Edit::Field(b'i', width, digits),
                 Some(Some(Value::Numbers(x @ Numbers { ty: Numeric::Integer(_), .. }))),
             ) if x.shape.is_empty() => {
-                let number = x.node.number()? as i64;
+                let number = x.node.number().filter(|&number| number != 0.0 || *digits > 0)? as i64;
                 let own = format!(
                     "{}{:0digits$}",
                     if number < 0 { "-" } else { "" },

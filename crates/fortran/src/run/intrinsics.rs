@@ -28,6 +28,15 @@ pub fn by_name<'a, const N: usize>(
     found
 }
 
+/// The argument of an intrinsic that has one, whatever its keyword, and its KIND if it `has_kind`.
+pub fn with_kind(list: &[Argument], has_kind: bool) -> (&Expr, Option<&Expr>) {
+    let keywords = || list.iter().filter_map(|each| each.keyword.as_deref());
+    let name = keywords().find(|&keyword| keyword != "kind").unwrap_or("x");
+    let [only, kind] =
+        if has_kind { by_name(list, [name, "kind"]) } else { [by_name(list, [name])[0], None] };
+    (needed(only), kind)
+}
+
 pub fn needed(argument: Option<&Expr>) -> &Expr {
     argument.unwrap_or_else(|| refuse!("an argument is missing"))
 }
@@ -92,14 +101,17 @@ impl Machine {
     /// `None`, with nothing evaluated, if there is no such intrinsic.
     pub(super) fn intrinsic_function(&self, name: &str, list: &[Argument]) -> Option<Value> {
         let name = generic_name(name);
-        let numbers = self
-            .of_one_number(name, list)
-            .or_else(|| self.of_two_numbers(name, list))
-            .or_else(|| self.inquiry(name, list));
-        numbers
-            .map(Value::from)
-            .or_else(|| self.array_function(name, list))
-            .or_else(|| self.text_function(name, list))
+        let numbers = self.of_one_number(name, list).or_else(|| self.of_two_numbers(name, list));
+        numbers.map(Value::from).or_else(|| (name == "merge").then(|| self.merge(list))).or_else(
+            || {
+                self.unguarded(|| {
+                    self.inquiry(name, list)
+                        .map(Value::from)
+                        .or_else(|| self.array_function(name, list))
+                        .or_else(|| self.text_function(name, list))
+                })
+            },
+        )
     }
 
     /// An argument that is given, and is not an optional one that is absent.
@@ -110,19 +122,18 @@ impl Machine {
 
     fn of_one_number(&self, name: &str, list: &[Argument]) -> Option<Numbers> {
         let graph = self.graph();
-        let first = || {
-            self.numbers(
-                &list.first().unwrap_or_else(|| refuse!("`{name}` needs an argument")).value,
-            )
+        let arguments = || {
+            let kinds = ["int", "nint", "floor", "ceiling", "aint", "anint", "real", "logical"];
+            with_kind(list, kinds.contains(&name))
         };
+        let first = || self.numbers(arguments().0);
         let real = || {
             Some(first())
                 .filter(|x| matches!(x.ty, Real(_)))
                 .unwrap_or_else(|| refuse!("`{name}` needs a real"))
         };
-        let kind = |base, default| {
-            by_name(list, ["a", "kind"])[1].map_or(default, |kind| self.numeric(&base, Some(kind)))
-        };
+        let kind =
+            |base, default| arguments().1.map_or(default, |kind| self.numeric(&base, Some(kind)));
         let rounded = |x: &Numbers| {
             let whole = graph.unary(Unary::Trunc, &x.node);
             let twice_the_rest =
@@ -303,13 +314,8 @@ impl Machine {
             by_name(list, ["tsource", "fsource", "mask"]).map(|each| self.value(needed(each)));
         let mask = self.converted(&mask.numbers(), Logical);
         let (Value::Numbers(a), Value::Numbers(b)) = (&a, &b) else {
-            return if self.plain_list(&mask) == [1] {
-                a
-            } else if mask.shape.is_empty() {
-                b
-            } else {
-                refuse!("only numbers can be merged by an array")
-            };
+            require!(mask.shape.is_empty(), "only numbers can be merged by an array");
+            return self.load(&self.copy_of(if self.plain_list(&mask) == [1] { &a } else { &b }));
         };
         let [a, b] = self.alike(a, b);
         let chosen = |a: &Node, b: &Node| {
@@ -335,13 +341,18 @@ impl Machine {
         }
     }
 
-    fn inquiry(&self, name: &str, list: &[Argument]) -> Option<Numbers> {
-        let first = || list.first().map(|each| &each.value);
-        let numeric = || match self.profile(&self.examined(first())).0 {
+    /// The type of an inquiry's argument, or of its parts.
+    pub(super) fn numeric_of(&self, list: &[Argument]) -> Numeric {
+        match self.profile(&self.examined(Some(with_kind(list, false).0))).0 {
             Type::Numeric(Complex(kind)) => Real(kind),
             Type::Numeric(numeric) => numeric,
             _ => Integer(1),
-        };
+        }
+    }
+
+    fn inquiry(&self, name: &str, list: &[Argument]) -> Option<Numbers> {
+        let first = || Some(with_kind(list, false).0);
+        let numeric = || self.numeric_of(list);
         let of_real = |single: f32, double: f64| match numeric() {
             ty @ Real(_) => {
                 Numbers::scalar(if self.is_single(ty) { single.into() } else { double }, ty)
@@ -365,12 +376,14 @@ impl Machine {
                     .flatten()
                     .is_some_and(|own| {
                         target.is_none_or(|target| {
-                            target.is_some_and(|target| own.is_same_storage(&target))
+                            target.is_some_and(|target| {
+                                own.has_the_elements_of(self.graph(), &target)
+                            })
                         })
                     })
                     .into()
             }
-            "kind" => i64::from(Numbers::scalar(0, numeric()).kind()).into(),
+            "kind" => i64::from(Numbers::scalar(0, self.promoted(numeric())).kind()).into(),
             "huge" => match numeric() {
                 Integer(kind) => {
                     Numbers::scalar(Node::Number(huge_integer(kind), DType::Int), Integer(kind))
@@ -406,9 +419,15 @@ impl Machine {
     }
 
     fn extents(&self, name: &str, list: &[Argument]) -> Numbers {
-        let [array, dimension, kind] =
-            by_name(list, [if name == "shape" { "source" } else { "array" }, "dim", "kind"]);
-        let (view, ty) = (self.target(self.examined(array)), self.numeric(&Base::Integer, kind));
+        let [array, dimension, kind] = match name {
+            "shape" => {
+                let [source, kind] = by_name(list, ["source", "kind"]);
+                [source, None, kind]
+            }
+            _ => by_name(list, ["array", "dim", "kind"]),
+        };
+        let view = self.named_by(needed(array), self.examined(array));
+        let ty = self.numeric(&Base::Integer, kind);
         let of = |(lower, len): (i64, usize)| match name {
             "lbound" => {
                 if len == 0 {
@@ -421,7 +440,7 @@ impl Machine {
             _ => len as i64,
         };
         let all = Vec::from_iter(view.bounds().into_iter().map(of));
-        let found = match self.optional(dimension).filter(|_| name != "shape") {
+        let found = match self.optional(dimension) {
             Some(dimension) => all[self.dimension(dimension, all.len())].into(),
             None if name == "size" => (view.size() as i64).into(),
             None => self.list_of(&all),
@@ -456,20 +475,36 @@ impl Machine {
             "get_command_argument" | "getarg" => {
                 let [number, value, length, status] =
                     by_name(list, ["number", "value", "length", "status"]);
-                let argument = (self.integer(needed(number)) as usize)
-                    .checked_sub(1)
-                    .and_then(|at| self.arguments().get(at));
+                let number = self.integer(needed(number));
+                let argument =
+                    (number as usize).checked_sub(1).and_then(|at| self.arguments().get(at));
                 let text = Value::text(argument.map_or(&[][..], String::as_bytes));
-                let answers = [
+                let is_cut = value.is_some_and(|value| self.value(value).length() < text.length());
+                let mut answers = [
                     (length, (text.length() as i64).into()),
-                    (status, i64::from(argument.is_none()).into()),
+                    (
+                        status,
+                        if is_cut { -1 } else { i64::from(argument.is_none() && number != 0) }
+                            .into(),
+                    ),
                     (value, text),
                 ];
+                if number == 0 {
+                    let unknown =
+                        Node::Number(self.spoilt("the program's own name", ""), DType::Int);
+                    answers[0].1 = Numbers::scalar(unknown, Integer(4)).into();
+                    answers[2].1 = Value::Text(Err(0));
+                }
                 answers.iter().for_each(|(place, answer)| {
                     place.iter().for_each(|place| self.assign(&self.storage(place), answer))
                 });
             }
-            "exit" | "abort" if !self.source.procedures.contains_key(name) => self.stop(),
+            "exit" if !self.source.procedures.contains_key(name) => {
+                self.stop(by_name(list, ["status"])[0])
+            }
+            "abort" if !self.source.procedures.contains_key(name) => {
+                self.stop(Some(&Expr::integer(1)))
+            }
             "flush" if !self.source.procedures.contains_key(name) => {}
             _ => return false,
         }

@@ -139,20 +139,19 @@ impl Machine {
         let columns = self.columns(&procedure, &in_order(&none), call.columns);
         let lanes = Vec::from_iter(columns.iter().filter(|axis| axis.len > 1).map(|&axis| {
             let trial = self.memory.begin();
-            self.memory.open_lane(&trial, axis);
+            self.memory.open_lane(&trial, axis, false);
             trial
         }));
         let scope = self.run(&procedure, in_order(&columns));
         self.go_to(&unit.site);
-        let left_in = |name: &Name, has_columns: bool| {
-            let view = self.within(&scope, || {
-                if let Some(Entity::Variable(view)) = self.entity(name, false) {
-                    self.pointee(view)
-                } else {
-                    None
-                }
-            });
-            view.map_or(Given::Unset, |view| self.taken(&self.load(&view), &columns, has_columns))
+        let left_in = |name: &Name, has_columns: bool| match self
+            .within(&scope, || self.entity(name, false))
+        {
+            Some(Entity::Variable(view)) if unit.result.as_ref() == Some(name) => self
+                .pointee(view)
+                .map_or(Given::Unset, |view| self.taken(&self.load(&view), &columns, true)),
+            Some(Entity::Variable(view)) => self.taken_argument(&view, &columns, has_columns),
+            _ => Given::Unset,
         };
         let values = wants_values.then(|| match &unit.result {
             Some(result) => Ok(left_in(result, true)),
@@ -162,6 +161,9 @@ impl Machine {
                         || unit.dummies[at].clone(),
                         |keyword| keyword.to_lowercase().into(),
                     );
+                    if unit.declared[&name].is_value {
+                        return given.clone();
+                    }
                     left_in(
                         &name,
                         given
@@ -173,7 +175,7 @@ impl Machine {
         });
         scope.clear();
         for trial in lanes.iter().rev() {
-            self.memory.settle_lane(trial, true);
+            self.memory.settle_lane(trial);
             self.memory.keep(trial);
         }
         values

@@ -13,6 +13,8 @@ use ebbtide_model::{Binary, Reduction};
 /// A loop whose constant bounds give it no more turns goes over variables or a stencil's points, which
 /// are better kept as arrays of their own.
 const MOST_SHORT_TURNS: i64 = 8;
+/// So many may be added by each of several nested loops.
+const MOST_TESTS_OF_JUMPS: usize = 128;
 /// Traced bounds that may lie further apart than this need `most`.
 const MOST_MASKED_TURNS: f64 = (1 << 16) as f64;
 
@@ -223,7 +225,7 @@ impl Machine {
     }
 
     fn in_order(&self, each: &Loop, control: &Control, turns: i64, turn: &dyn Fn(&Node)) {
-        let (entry, mut is_search) = (self.mask(), None);
+        let (entry, since, mut is_search) = (self.mask(), self.jumps.borrow().len(), None);
         for index in 0..turns {
             if self.graph().is_dead(self.mask()) {
                 break;
@@ -234,7 +236,31 @@ impl Machine {
                 self.require_slopes(entry);
             }
             turn(&index.into());
+            self.gather_jumps(entry, since);
         }
+    }
+
+    /// Each turn that may leave a loop adds a test to the mask. Once they are many, this makes one test
+    /// of them for each place that they lead to.
+    fn gather_jumps(&self, entry: Mask, since: usize) {
+        let graph = self.graph();
+        if graph.height(self.mask()) < graph.height(entry) + MOST_TESTS_OF_JUMPS {
+            return;
+        }
+        let (mut jumps, mut places) = (self.jumps.borrow_mut(), Vec::<(Jump, Mask)>::new());
+        for (jump, mask) in jumps.drain(since..) {
+            match places.iter_mut().find(|(each, _)| *each == jump) {
+                Some((_, all)) => *all = graph.or(*all, mask),
+                None => places.push((jump, mask)),
+            }
+        }
+        let mut rest = entry;
+        for (jump, mask) in places {
+            let taken = graph.and(rest, graph.sealed(mask));
+            rest = graph.without(rest, taken);
+            jumps.push((jump, taken));
+        }
+        self.memory.mask.set(rest);
     }
 
     fn require_slopes(&self, entry: Mask) {
@@ -276,8 +302,9 @@ impl Machine {
                 test();
             }
         };
+        let since = self.jumps.borrow().len();
         test();
-        loop {
+        while !graph.is_dead(self.mask()) {
             if self.memory.lanes().is_empty() && !graph.traced_tests(self.mask(), entry).is_empty()
             {
                 return self.while_loop(count.unwrap_or_else(|| self.require_most()), &turn);
@@ -285,6 +312,7 @@ impl Machine {
                 return;
             }
             turn();
+            self.gather_jumps(entry, since);
         }
     }
 
@@ -309,11 +337,11 @@ impl Machine {
     pub(super) fn at_once(&self, turns: usize, turn: &dyn Fn(&Node)) -> Result<(), String> {
         let (position, trial, lane) =
             (self.position(), self.memory.begin(), self.graph().new_lane(turns));
-        self.memory.open_lane(&trial, lane);
+        self.memory.open_lane(&trial, lane, false);
         let outcome = Halt::catch(|| {
             turn(&self.graph().count(lane, 0, 1));
             require!(self.jumps.borrow().len() == position.jumps, "a jump leaves it");
-            self.memory.settle_lane(&trial, true);
+            self.memory.settle_lane(&trial);
         });
         let reason = match outcome {
             Ok(()) => {
@@ -333,10 +361,10 @@ impl Machine {
     /// FORALL means that all the turns run at once.
     fn for_all(&self, turns: usize, turn: &dyn Fn(&Node)) {
         let (trial, lane) = (self.memory.begin(), self.graph().new_lane(turns));
-        self.memory.open_lane(&trial, lane);
+        self.memory.open_lane(&trial, lane, true);
         match Halt::catch(|| {
             turn(&self.graph().count(lane, 0, 1));
-            self.memory.settle_lane(&trial, false);
+            self.memory.settle_lane(&trial);
         }) {
             Err(Halt::Carried(axis, reason)) if axis == lane => {
                 refuse!("this FORALL cannot be traced, since {reason}")

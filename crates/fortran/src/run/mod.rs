@@ -8,6 +8,7 @@ mod carried;
 mod cases;
 mod declarations;
 mod expressions;
+mod files;
 mod formats;
 mod given;
 mod indices;
@@ -112,7 +113,9 @@ pub(crate) struct Machine {
     cases: RefCell<Vec<(Node, f64)>>,
     /// The size that has just been found to need that.
     undecided: RefCell<Option<Node>>,
-    files: RefCell<input::Files>,
+    /// While a FORALL's assignment runs by cases, what it will store.
+    postponed: RefCell<Option<cases::Postponed>>,
+    files: RefCell<files::Files>,
     datasets: RefCell<netcdf::Datasets>,
     messages: RefCell<mpi::Messages>,
     program: Option<program::Progress>,
@@ -128,6 +131,7 @@ struct Position {
     depth: usize,
     cases: usize,
     assumed: Mask,
+    guard: Mask,
 }
 
 impl Machine {
@@ -142,6 +146,7 @@ impl Machine {
             assumed: Mask::ALWAYS.into(),
             cases: RefCell::default(),
             undecided: RefCell::default(),
+            postponed: RefCell::default(),
             datasets: RefCell::default(),
             modules,
             saved,
@@ -197,6 +202,11 @@ impl Machine {
         result
     }
 
+    /// For what takes whole arrays, and so needs all their elements even within WHERE.
+    fn unguarded<T>(&self, body: impl FnOnce() -> T) -> T {
+        self.memory.guarded(Mask::ALWAYS, body)
+    }
+
     /// Whether the present statement surely runs, and is not on trial within a loop.
     fn runs_once(&self) -> bool {
         self.mask() == Mask::ALWAYS
@@ -222,6 +232,7 @@ impl Machine {
             depth: self.depth.get(),
             cases: self.cases.borrow().len(),
             assumed: self.assumed.get(),
+            guard: self.memory.guard.get(),
         }
     }
 
@@ -233,6 +244,7 @@ impl Machine {
         self.depth.set(position.depth);
         self.cases.borrow_mut().truncate(position.cases);
         self.assumed.set(position.assumed);
+        self.memory.guard.set(position.guard);
     }
 
     /// Gives a refusal as its message, with the line, the calls that led there, and the other obstacles.

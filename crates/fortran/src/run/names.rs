@@ -201,7 +201,7 @@ impl Machine {
     }
 
     /// A module without a source, from which this name might come.
-    fn missing_module(&self, scope: &Rc<Scope>, name: &str) -> Option<Name> {
+    pub(super) fn missing_module(&self, scope: &Rc<Scope>, name: &str) -> Option<Name> {
         let (mut open, mut seen) =
             (Vec::from_iter(scope.chain().map(|scope| &*scope.unit)), Vec::new());
         while let Some(unit) = open.pop() {

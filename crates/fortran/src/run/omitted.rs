@@ -12,7 +12,8 @@ use crate::graph::Node;
 use crate::halt::{refuse, require};
 use crate::memory::{Held, Numeric, Type, View};
 use crate::read::syntax::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -25,8 +26,22 @@ struct Reach {
     lasting: Vec<(Rc<Scope>, Name)>,
     /// By operator, the procedures that any type binds to it.
     bound: FxHashMap<Name, Vec<Procedure>>,
-    /// Whether it may move within a file.
-    moves_files: bool,
+    /// The units in whose files it may move. `None` is any.
+    units: Vec<Option<i64>>,
+    /// The files that it may write, as far as their names are constants.
+    outputs: Vec<PathBuf>,
+    moves: Moves,
+}
+
+/// What a procedure may do to pointers and allocatables themselves.
+#[derive(Default)]
+struct Moves {
+    /// Those that may get other storage, variables and components alike, by their declared names.
+    names: FxHashSet<Name>,
+    /// Whether any may get lower bounds other than 1.
+    has_bounds: bool,
+    /// Dummy arguments, each with what it is given.
+    aliases: Vec<(Name, Name)>,
 }
 
 impl Machine {
@@ -53,21 +68,28 @@ impl Machine {
             });
             changed.extend(self.changed_by_operators(&mut reach, &argument.value));
         }
+        let moves = &mut reach.moves;
+        while let Some(at) = moves.aliases.iter().position(|(dummy, _)| moves.names.contains(dummy))
+        {
+            moves.names.insert(moves.aliases.swap_remove(at).1);
+        }
+        // All are found first, since one may be reached through a pointer that is spoilt.
+        let mut views = Vec::new();
         for changed in &changed {
             if let Expr::Path(path) = changed
                 && self.entity(&path[0].name, !path[0].lists.is_empty()).is_some()
                 && !self.is_constant(changed)
                 && let Actual::Storage(view, origin) = self.actual(changed)
             {
-                self.spoil(&origin.map_or(view, |origin| origin.0), mark);
+                views.push(origin.map_or(view, |origin| origin.0));
             }
         }
-        if reach.moves_files {
-            self.files.borrow_mut().lose_places();
-        }
-        for (owner, name) in &reach.lasting {
-            self.spoil(&self.within(owner, || self.variable(name)), mark);
-        }
+        views.extend(
+            reach.lasting.iter().map(|(owner, name)| self.within(owner, || self.variable(name))),
+        );
+        views.iter().for_each(|view| self.spoil_moving(view, mark, &reach.moves));
+        reach.units.iter().for_each(|&unit| self.files.borrow_mut().lose_place(unit));
+        reach.outputs.into_iter().for_each(|path| self.files.borrow_mut().lose_contents(path));
         let result = procedures.first().and_then(|each| {
             let scope = Scope::lasting(each.unit.clone(), each.host.clone());
             Some(self.within(&scope, || {
@@ -81,20 +103,32 @@ impl Machine {
     }
 
     pub(super) fn spoil(&self, view: &View, mark: f64) {
+        self.spoil_moving(view, mark, &Moves::default());
+    }
+
+    fn spoil_moving(&self, view: &View, mark: f64, moves: &Moves) {
         self.deeper(|| match &view.ty {
-            Type::Numeric(Numeric::Complex(_)) | Type::Record(_) => {
-                (0..view.fields().len()).for_each(|at| self.spoil(&view.field(at), mark))
-            }
+            Type::Numeric(Numeric::Complex(_)) | Type::Record(_) => (0..view.fields().len())
+                .for_each(|at| self.spoil_moving(&view.field(at), mark, moves)),
             &Type::Numeric(ty) => {
                 self.assign(view, &Numbers::scalar(Node::Number(mark, ty.dtype()), ty).into())
             }
             Type::Text(_) => self.assign(view, &Value::Text(Err(0))),
-            Type::Slot(_) => {
+            Type::Slot(declared) => {
+                let is_moved = moves.names.contains(&declared.declaration.name);
                 for slot in view.elements(self.graph()) {
                     let (table, at) = self.cell(&slot);
-                    match self.memory.held(table, at) {
-                        Some(Held::Target(target)) => self.spoil(&target, mark),
-                        _ => self.memory.forget(table, at),
+                    let target = match self.memory.held(table, at) {
+                        Some(Held::Target(target)) => Some(target),
+                        _ => None,
+                    };
+                    let had_bounds = target.iter().any(|x| x.lower.iter().any(|&bound| bound != 1));
+                    if is_moved && (had_bounds || moves.has_bounds) {
+                        table.has_lost_bounds.set(true);
+                    }
+                    target.iter().for_each(|target| self.spoil_moving(target, mark, moves));
+                    if is_moved || target.is_none() {
+                        self.memory.forget(table, at);
                     }
                 }
             }
@@ -109,6 +143,7 @@ impl Machine {
         segment: &Segment,
     ) -> Vec<Expr> {
         let changed = Vec::from_iter(procedures.iter().map(|each| self.follow(reach, each)));
+        self.note_moved_arguments(&mut reach.moves, procedures, segment);
         let may_change = |&(at, argument): &(usize, &Argument)| {
             let by = |(each, changed): (&Procedure, &Vec<Name>)| {
                 argument
@@ -130,6 +165,155 @@ impl Machine {
             .collect()
     }
 
+    /// The name under which the last part of a path is declared.
+    fn declared_name(&self, path: &Path) -> Name {
+        let name = &path[path.len() - 1].name;
+        self.owner(name).filter(|_| path.len() == 1).map_or(name.clone(), |(_, own)| own)
+    }
+
+    /// The declaration of a path's last part, if that is a pointer or an allocatable as a whole.
+    fn slot_at(&self, path: &Path) -> Option<Declaration> {
+        let (last, before) = path.split_last().filter(|(last, _)| last.lists.is_empty())?;
+        if before.is_empty() {
+            let (owner, own) = self.owner(&last.name)?;
+            return owner.unit.declared.get(&own).filter(|each| each.is_slot()).cloned();
+        }
+        match &self.record_at(before)?.components.iter().find(|x| x.name == last.name)?.ty {
+            Type::Slot(slot) => Some(slot.declaration.clone()),
+            _ => None,
+        }
+    }
+
+    fn note_moved_arguments(&self, moves: &mut Moves, procedures: &[Procedure], segment: &Segment) {
+        // Without a source, only a procedure with an interface can be given a pointer itself.
+        let is_unseen = procedures.is_empty()
+            && (self.owner(&segment.name).is_some()
+                || self.missing_module(&self.scope(), &segment.name).is_some());
+        for (at, Argument { keyword, value }) in segment.lists.iter().take(1).flatten().enumerate()
+        {
+            let Expr::Path(path) = value else { continue };
+            let name = self.declared_name(path);
+            for Procedure { unit, .. } in procedures {
+                let dummy = keyword.as_ref().or(unit.dummies.get(at));
+                let dummy = dummy
+                    .filter(|&dummy| unit.declared.get(dummy).is_some_and(Declaration::is_slot));
+                moves.aliases.extend(dummy.map(|dummy| (dummy.clone(), name.clone())));
+            }
+            let is_pointer = || self.slot_at(path).is_some_and(|slot| slot.is_pointer);
+            if &*segment.name == "move_alloc" || is_unseen && is_pointer() {
+                moves.names.insert(name);
+                moves.has_bounds = true;
+            }
+        }
+    }
+
+    /// For an object that is replaced as a whole.
+    fn note_moved_components(&self, moves: &mut Moves, layout: &Layout) {
+        for component in &layout.components {
+            match &component.ty {
+                Type::Record(inner) => self.note_moved_components(moves, inner),
+                Type::Slot(_) => {
+                    moves.names.insert(component.name.clone());
+                    moves.has_bounds = true;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn note_moves(&self, moves: &mut Moves, action: &Action) {
+        let has_lower_bound = |path: &Path| {
+            let is_given = |each: &Argument| matches!(&each.value, Expr::Range(parts) if parts[0] != Some(Expr::integer(1)));
+            path[path.len() - 1].lists.iter().flatten().any(is_given)
+        };
+        // Only a whole variable hands its bounds on.
+        let may_have_bounds = |value: &Expr| {
+            let Expr::Path(path) = value else { return false };
+            let has_range =
+                |each: &Declaration| each.extents.iter().any(|x| matches!(x, Expr::Range(_)));
+            path[path.len() - 1].lists.is_empty()
+                && self.owner(&path[0].name).is_none_or(|(owner, own)| {
+                    path.len() > 1 || owner.unit.declared.get(&own).is_none_or(has_range)
+                })
+        };
+        match action {
+            Action::Point(path, target) => {
+                moves.names.insert(self.declared_name(path));
+                moves.has_bounds |= *target != Expr::Null;
+            }
+            Action::Allocate(_, paths, options) | Action::Deallocate(paths, options) => {
+                moves.names.extend(paths.iter().map(|path| self.declared_name(path)));
+                let like = keyword(options, "source").or(keyword(options, "mold"));
+                moves.has_bounds |=
+                    paths.iter().any(has_lower_bound) || like.is_some_and(may_have_bounds);
+            }
+            Action::Assign(path, value) => {
+                let layout = self.record_at(path);
+                layout.iter().for_each(|layout| self.note_moved_components(moves, layout));
+                let may_differ = |slot: &Declaration| match slot.extents.len() {
+                    0 => slot
+                        .ty
+                        .as_ref()
+                        .is_some_and(|ty| matches!(ty.base, Base::Class(_) | Base::Character)),
+                    _ => self.may_be_an_array(value),
+                };
+                if self.slot_at(path).is_some_and(|slot| slot.is_allocatable && may_differ(&slot)) {
+                    moves.names.insert(self.declared_name(path));
+                    moves.has_bounds |= may_have_bounds(value);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn note_files(&self, reach: &mut Reach, verb: &str, options: &[Argument]) {
+        let constant =
+            |name| keyword(options, name).filter(|x| **x != Expr::Star && self.is_constant(x));
+        let is_internal = keyword(options, "unit").is_some_and(|unit| self.is_a_string(unit));
+        let opens_anew = verb == "open" && keyword(options, "newunit").is_none();
+        if opens_anew || matches!(verb, "read" | "rewind" | "backspace") && !is_internal {
+            reach.units.push(constant("unit").map(|unit| self.integer(unit)));
+        }
+        let says = |name, words: &[&str]| {
+            constant(name).is_some() && words.contains(&&*self.word(options, name))
+        };
+        let is_output = says("status", &["new", "replace"])
+            || says("action", &["write"])
+            || says("position", &["append"]);
+        let may_write = is_output
+            || !says("status", &["old"])
+                && !says("action", &["read"])
+                && {
+                    any_statement(&self.scope().unit.body, &mut |each| {
+                        matches!(&each.action, Action::Transfer(verb, own, _) if &**verb == "write"
+                    && keyword(own, "unit") == keyword(options, "unit").or(keyword(options, "newunit")))
+                    })
+                };
+        reach.outputs.extend(
+            constant("file").filter(|_| verb == "open" && may_write).map(|name| self.path(name)),
+        );
+    }
+
+    /// By its declaration, or by the implicit rules.
+    fn is_a_string(&self, expression: &Expr) -> bool {
+        let Expr::Path(path) = expression else { return false };
+        let (last, before) = path.split_last().expect("a path is not empty");
+        let is_text = |ty: Option<&TypeSpec>| ty.is_some_and(|ty| ty.base == Base::Character);
+        if let Some(layout) = self.record_at(before) {
+            return layout.components.iter().any(|each| {
+                each.name == last.name
+                    && match &each.ty {
+                        Type::Slot(slot) => is_text(slot.declaration.ty.as_ref()),
+                        ty => matches!(ty, Type::Text(_)),
+                    }
+            });
+        }
+        let declared = self
+            .owner(&last.name)
+            .and_then(|(owner, own)| owner.unit.declared.get(&own)?.ty.clone());
+        is_text(declared.or_else(|| self.implicit_type(&self.scope(), &last.name)).as_ref())
+    }
+
     /// Gives the arguments that it may change.
     fn follow(&self, reach: &mut Reach, procedure: &Procedure) -> Vec<Name> {
         let unit = &procedure.unit;
@@ -146,8 +330,14 @@ impl Machine {
                 false
             })
         });
-        changed
-            .extend(unit.dummies.iter().filter(|&name| unit.declared[name].is_only_out).cloned());
+        for dummy in unit.dummies.iter().map(|name| &unit.declared[name]).filter(|x| x.is_only_out)
+        {
+            changed.push(dummy.name.clone());
+            reach.moves.names.extend(dummy.is_slot().then(|| dummy.name.clone()));
+            if let Some(layout) = self.record_of(&scope, dummy) {
+                self.note_moved_components(&mut reach.moves, &layout);
+            }
+        }
         // Its inner procedures may have changed its arguments too.
         changed.extend(
             reach
@@ -166,6 +356,19 @@ impl Machine {
             });
             let Some((owner, own)) = found else { return false };
             let (declared, is_own) = (owner.unit.declared.get(&own), Rc::ptr_eq(&owner, &scope));
+            // A variable with an obstacle may share a block of COMMON, by EQUIVALENCE.
+            if let Some(Declaration { obstacle: Some(reason), site, .. }) = declared
+                && owner
+                    .unit
+                    .declared
+                    .values()
+                    .any(|each| each.obstacle.is_some() && each.common.is_some())
+            {
+                self.go_to(site);
+                refuse!(
+                    "{reason}, so what an omitted routine may change through it cannot be told"
+                );
+            }
             let is_variable = declared.map_or(
                 owner.unit.mentions.contains(&own) && self.procedure(&owner, &own).is_none(),
                 |each| {
@@ -206,7 +409,18 @@ impl Machine {
         let root = |expression: &Expr| {
             if let Expr::Path(path) = expression { Some(path[0].name.clone()) } else { None }
         };
-        reach.moves_files |= matches!(action, Action::Transfer(verb, ..) if matches!(&**verb, "read" | "rewind" | "backspace"));
+        self.note_moves(&mut reach.moves, action);
+        if let Action::Transfer(verb, options, items) = action {
+            self.note_files(reach, verb, options);
+            for item in items {
+                item.any_part(&mut |part| {
+                    if let Expr::ImpliedDo(control, _) = part {
+                        changed.push(control.counter.clone());
+                    }
+                    false
+                });
+            }
+        }
         match action {
             Action::Assign(path, value) => {
                 changed.push(path[0].name.clone());
@@ -226,41 +440,39 @@ impl Machine {
                 changed.extend(each.control.iter().map(|control| control.counter.clone()))
             }
             Action::Allocate(_, paths, options) | Action::Deallocate(paths, options) => {
-                changed.extend(
-                    paths
-                        .iter()
-                        .map(|path| path[0].name.clone())
-                        .chain(keyword(options, "stat").and_then(root)),
-                );
+                changed.extend(paths.iter().map(|path| path[0].name.clone()).chain(
+                    ["stat", "errmsg"].iter().filter_map(|x| keyword(options, x)).filter_map(root),
+                ));
                 if let Some(source) = keyword(options, "source") {
                     changed.extend(paths.iter().flat_map(|path| self.shared_with(path, source)));
                 }
             }
             Action::Transfer(verb, options, _) if !matches!(&**verb, "read" | "inquire") => {
-                let is_text = |name: &Name| {
-                    self.owner(name).is_some_and(|(owner, own)| {
-                        owner
-                            .unit
-                            .declared
-                            .get(&own)
-                            .and_then(|each| each.ty.as_ref())
-                            .is_some_and(|ty| ty.base == Base::Character)
-                    })
-                };
                 changed.extend(
-                    ["iostat", "newunit"]
+                    ["iostat", "iomsg", "newunit"]
                         .iter()
                         .filter_map(|name| keyword(options, name))
                         .filter_map(root),
                 );
-                changed.extend(keyword(options, "unit").and_then(root).filter(is_text));
+                changed.extend(
+                    keyword(options, "unit").filter(|x| self.is_a_string(x)).and_then(root),
+                );
             }
             Action::Transfer(..) => {
                 action.any_path(&mut |path| {
-                    let group = self
-                        .owner(&path[0].name)
-                        .and_then(|(owner, own)| owner.unit.namelists.get(&own).cloned());
-                    changed.extend(group.unwrap_or(vec![path[0].name.clone()]));
+                    match self.namelist(&path[0].name) {
+                        // Its members need not be visible here, and other variables may have their names.
+                        Some((home, group)) if !Rc::ptr_eq(&home, &self.scope()) => {
+                            for member in &home.unit.namelists[&group] {
+                                let owner = self.owners(&home, member).first().cloned();
+                                reach.lasting.push(owner.unwrap_or((home.clone(), member.clone())));
+                            }
+                        }
+                        Some((home, group)) => {
+                            changed.extend_from_slice(&home.unit.namelists[&group])
+                        }
+                        None => changed.push(path[0].name.clone()),
+                    }
                     false
                 });
             }
@@ -388,8 +600,8 @@ impl Machine {
         self.within(owner, || self.layout(name))
     }
 
-    fn record_at(&self, path: &Path) -> Option<Rc<Layout>> {
-        let (owner, own) = self.owner(&path[0].name)?;
+    fn record_at(&self, path: &[Segment]) -> Option<Rc<Layout>> {
+        let (owner, own) = self.owner(&path.first()?.name)?;
         let first = self.record_of(&owner, owner.unit.declared.get(&own)?)?;
         path[1..].iter().try_fold(first, |layout, segment| {
             match &layout.components.iter().find(|each| each.name == segment.name)?.ty {

@@ -2,13 +2,13 @@
 
 use super::arithmetic::Numbers;
 use super::names::Scope;
-use super::{Given, Machine, Options, input, mpi};
+use super::{Given, Machine, Options, carried, files, mpi};
 use crate::Source;
 use crate::graph::{Mask, Node, dimensions};
 use crate::halt::{Halt, refuse, require};
 use crate::memory::Type;
 use crate::read::syntax::{Jump, Loop, Site, Statement};
-use ebbtide_model::{Binary, Comm, Traced, Unary, time_loop_until};
+use ebbtide_model::{Binary, Comm, Traced, Unary, time_loop, time_loop_until};
 use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::rc::{Rc, Weak};
@@ -31,6 +31,8 @@ pub struct Program {
     pub at: Vec<String>,
     /// The variables that get values from the hooks at the start of every turn.
     pub forcing: Vec<String>,
+    /// Whether [`Moment::Each`] is wanted.
+    pub watches_turns: bool,
     /// Whether to go on after the time loop.
     pub runs_to_its_end: bool,
 }
@@ -64,6 +66,7 @@ pub struct Progress {
     loop_lines: RefCell<[Site; 2]>,
     /// While a hook runs, whether it may set variables.
     may_set: Cell<Option<bool>>,
+    is_in_time_loop: Cell<bool>,
 }
 
 impl Source {
@@ -78,7 +81,7 @@ impl Source {
         let main = self.main().ok_or("the sources have no main program")?;
         let machine = Rc::new_cyclic(|weak| {
             let mut machine = Machine::new(self, options);
-            let (reached, loop_lines, may_set) = Default::default();
+            let (reached, loop_lines, may_set, is_in_time_loop) = Default::default();
             machine.program = Some(Progress {
                 program: program.clone(),
                 hooks,
@@ -86,8 +89,9 @@ impl Source {
                 reached,
                 loop_lines,
                 may_set,
+                is_in_time_loop,
             });
-            machine.files = input::Files::with_input(
+            machine.files = files::Files::with_input(
                 program.stdin.as_ref().map(|path| options.folder.join(path)),
             )
             .into();
@@ -197,6 +201,9 @@ impl Machine {
             {
                 refuse!("the program ends with no DO at {site}")
             }
+            (Err(Halt::Stopped), _) if self.progress().is_in_time_loop.get() => {
+                refuse!("the program stops here, within its time loop")
+            }
             (Ok(()) | Err(Halt::Stopped), _) => {}
             (Err(other), _) => other.raise(),
         }
@@ -246,6 +253,7 @@ impl Machine {
         let first = each.body.first().map_or(&each.end, |statement| &statement.site);
         self.progress().loop_lines.replace([first.clone(), each.end.clone()]);
         self.hook(Moment::Before, true);
+        self.progress().is_in_time_loop.set(true);
         let counting =
             each.control.as_ref().map(|control| (self.counter(control), self.turns_of(control)));
         let turns = match (&counting, program.steps) {
@@ -286,8 +294,8 @@ impl Machine {
             let goes_on = graph.test(self.mask());
             self.rejoin(since, |jump| each.is_left_by(jump));
             require!(self.jumps.borrow().len() == since, "only EXIT can leave a time loop");
-            if is_real {
-                self.hook(Moment::Each(graph.traced(&number, &[])), false);
+            if is_real && program.watches_turns {
+                self.watch(&number);
             }
             goes_on
         };
@@ -333,10 +341,30 @@ impl Machine {
             Some(_) if goes_on.number() == Some(1.0) => count(&(turns as i64).into()),
             Some(_) => {}
         }
+        self.progress().is_in_time_loop.set(false);
         self.hook(Moment::After, true);
         if !program.runs_to_its_end {
             Halt::Stopped.raise()
         }
+    }
+
+    /// For a turn that is outside the job's loop, the hook is a step of its own, so that what it records
+    /// joins the series.
+    fn watch(&self, number: &Node) {
+        let graph = self.graph();
+        let hook = || drop(self.hook(Moment::Each(graph.traced(number, &[])), false));
+        if !self.runs_once() {
+            return hook();
+        }
+        graph.perform(&self.memory.take_effects(None));
+        ebbtide_model::set_site(&self.site());
+        time_loop(1, Vec::<Traced>::new(), |none, _| {
+            graph.in_block(|| {
+                hook();
+                graph.perform(&self.memory.take_effects(None));
+            });
+            none
+        });
     }
 
     /// On trial, any traced value will do.
@@ -380,10 +408,13 @@ impl Machine {
         };
         let (pieces, needs) = self.find_state(moment, &is_first, &|| step(false));
         let state = || {
-            let contents = self.contents(&pieces, Mask::ALWAYS);
+            let contents = self.state(&pieces, Mask::ALWAYS);
             graph.emit(&contents);
             Vec::from_iter(
-                contents.iter().zip(&pieces).map(|(node, piece)| graph.traced(node, &piece.axes())),
+                contents
+                    .iter()
+                    .zip(carried::axes_of_state(&pieces))
+                    .map(|(node, axes)| graph.traced(node, &axes)),
             )
         };
         graph.emit(&needs);

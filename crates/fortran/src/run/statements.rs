@@ -79,10 +79,10 @@ impl Machine {
         self.go_to(&statement.site);
         self.count_statement();
         self.reach(statement);
-        self.deeper(|| self.by_cases(&|| self.act(&statement.action)));
+        self.deeper(|| self.by_cases(statement));
     }
 
-    fn act(&self, action: &Action) {
+    pub(super) fn act(&self, action: &Action) {
         match action {
             Action::Assign(path, value) => self.assignment(path, value, self.mask()),
             Action::Point(path, target) => self.pointer_assignment(path, target),
@@ -110,7 +110,7 @@ impl Machine {
             }
             Action::Label(_) => {}
             Action::Jump(jump) => self.jump(jump.clone()),
-            Action::Stop => self.stop(),
+            Action::Stop(status) => self.stop(status.as_ref()),
             Action::Allocate(spec, paths, options) => {
                 self.allocation(spec.as_ref(), paths, options)
             }
@@ -122,8 +122,10 @@ impl Machine {
     }
 
     /// Under a traced mask, the job fails if it gets here, so what follows may run as if it had not.
-    pub(super) fn stop(&self) {
+    pub(super) fn stop(&self, status: Option<&Expr>) {
         if self.runs_once() {
+            let is_an_error = matches!(status.map(|status| self.value(status)), Some(Value::Numbers(status)) if status.node.number() != Some(0.0));
+            require!(!is_an_error, "the program stops here with an error");
             Halt::Stopped.raise()
         }
         self.memory.forbid(&true.into(), &|| "the program stops here".into());
@@ -131,7 +133,7 @@ impl Machine {
 
     fn selected(&self, selector: &Expr) -> Entity {
         match self.actual(selector) {
-            Actual::Storage(view, _) => Entity::Variable(self.target(view)),
+            Actual::Storage(view, _) => Entity::Variable(self.named_by(selector, view)),
             _ => refuse!("this selector is not present"),
         }
     }
@@ -253,22 +255,20 @@ impl Machine {
         }
     }
 
-    /// Its masks apply only to what is written, since a function may reduce whole arrays.
+    /// Its masks apply to what is written and to the checks of single elements. They cannot be the
+    /// statement's own, since a function may reduce whole arrays.
     fn where_construct(&self, branches: &[Branch], mut rest: Mask, mut shape: Option<Shape>) {
         let graph = self.graph();
         for Branch { site, test, body } in branches {
             self.go_to(site);
             let test = test.as_ref().map_or(Mask::ALWAYS, |test| {
-                let test = self.numbers(test);
+                let test = self.memory.guarded(rest, || self.numbers(test));
                 require!(
                     test.ty == Numeric::Logical
                         && test.shape == *shape.get_or_insert(test.shape.clone()),
                     "this mask does not conform"
                 );
-                let outer = self.memory.mask.replace(rest);
-                let holds = graph.mask(&self.memory.require_set(&test.node));
-                self.memory.mask.set(outer);
-                holds
+                self.memory.guarded(rest, || graph.mask(&self.memory.require_set(&test.node)))
             });
             let mask = graph.and(rest, test);
             rest = graph.without(rest, test);
@@ -278,13 +278,13 @@ impl Machine {
                     Action::Where(inner) => {
                         self.deeper(|| self.where_construct(inner, mask, shape.clone()))
                     }
-                    Action::Assign(path, value) => {
+                    Action::Assign(path, value) => self.memory.guarded(mask, || {
                         require!(
                             Some(self.target(self.slot_or_storage(path)).shape()) == shape,
                             "this array does not conform to its mask"
                         );
                         self.assignment(path, value, mask);
-                    }
+                    }),
                     _ => refuse!("only assignments can stand within WHERE"),
                 }
             }

@@ -4,7 +4,7 @@ use super::Machine;
 use super::arithmetic::Numbers;
 use super::declarations::MOST_CHARACTERS;
 use super::expressions::Value;
-use super::intrinsics::{by_name, needed};
+use super::intrinsics::{by_name, needed, with_kind};
 use crate::graph::Node;
 use crate::halt::{refuse, require};
 use crate::memory::{Held, Numeric, Type, View};
@@ -124,7 +124,7 @@ impl Machine {
     }
 
     pub(super) fn text_function(&self, name: &str, list: &[Argument]) -> Option<Value> {
-        let first = || needed(list.first().map(|each| &each.value));
+        let first = || with_kind(list, matches!(name, "len" | "len_trim" | "ichar" | "iachar")).0;
         let characters = |argument: &Expr| {
             if let Value::Text(text) = self.value(argument) {
                 text

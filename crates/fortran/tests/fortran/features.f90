@@ -362,3 +362,99 @@ subroutine case_text(x, y)
   read (word(1:1), *, iostat=i) a
   y(19:22) = [dble(n), a, list(1), dble(i)]
 end
+
+module aliases
+  implicit none
+  type level
+    real(8) :: eta
+  end type
+  interface assignment(=)
+    module procedure copy_level
+  end interface
+contains
+  elemental subroutine copy_level(to, from)
+    type(level), intent(inout) :: to
+    type(level), intent(in) :: from
+    to%eta = from%eta
+  end subroutine
+  elemental integer function share(parts)
+    integer, intent(in) :: parts
+    if (parts == 0) error stop
+    share = 12 / parts
+  end function
+end module
+
+subroutine case_storage(x, y)
+  use aliases, only: level, assignment(=)
+  real(8) :: x(64), y(400), u(3, 4)
+  real(8), target :: v(0:3, 2)
+  real(8), pointer :: p(:, :)
+  type(level) :: levels(4)
+  integer :: bottom(4)
+  logical :: wet(4)
+  levels%eta = x(1:4); levels(2:4) = levels(1:3); y(1:4) = levels%eta
+  v = reshape(x(1:8), [4, 2]); call halve(column(2)); y(5:12) = [v]
+  associate (whole => everything())
+    y(13:16) = [lbound(whole), lbound(everything())]
+  end associate
+  p(0:3, 1:2) => v; y(17:18) = [p(0, 1), merge(1d0, 0d0, associated(p, v))]
+  bottom = [1, 2, 3, 2]; u = reshape(x(1:12), [3, 4]); wet = x(1:4) > 0
+  forall (i = 2:4) u(1:bottom(i), i) = u(1:bottom(i), i) + u(1:bottom(i), i - 1)
+  bottom = max(1, min(3, int(4 * abs(x(5:8)))))
+  forall (i = 2:4, wet(i)) u(1:bottom(i), i) = u(1:bottom(i), i - 1) / 2
+  forall (i = 1:4, (wet(i))) u(3, i) = u(3, i) + 1
+  y(19:30) = [u]
+  y(31:32) = [real(kind=8, a=x(1)), dble(int(kind=4, a=9 * x(1)))]
+contains
+  function column(which)
+    real(8), pointer :: column(:)
+    integer :: which
+    column => v(:, which)
+  end function
+  function everything()
+    real(8), pointer :: everything(:, :)
+    everything => v
+  end function
+  subroutine halve(field)
+    real(8) :: field(:)
+    field = field / 2
+  end subroutine
+end
+
+subroutine case_land(x, y)
+  use aliases, only: share
+  real(8) :: x(64), y(400), h(12), land, deepest
+  integer :: levels(12)
+  character(3) :: nan
+  nan = 'NaN'; read (nan, '(f3.1)') land
+  h = x(1:12); h([1, 2, 7, 12]) = land; deepest = -9; n = 12
+  do i = 1, n
+    if (h(i) > deepest) deepest = h(i)
+  end do
+  y(1:7) = [deepest, maxval(h), minval(h, h < 5 .or. .true.), dble([maxloc(h), minloc(h), maxloc(h(1:2)), minloc(h, [(i == 7, i = 1, 12)])])]
+  y(8) = merge(1, 0, isnan(maxval(h(1:2))))
+  levels = min(3, int(4 * abs(x(1:12))))
+  where (levels > 0)
+    y(11:22) = 6 / levels + x(levels) + share(levels) + sum(levels / 2)
+    where (levels > 1) y(23:34) = ceiling(2.9d0 / levels)
+  end where
+end
+
+subroutine case_long_search(x, y)
+  real(8) :: x(64), y(400)
+  rows: do j = 1, 40
+    do i = 1, 40
+      if (x(1 + mod(i, 64)) * j > 36) exit rows
+      if (x(1 + mod(i + j, 64)) * j < -38) return
+    end do
+  end do rows
+  y(1:2) = [i, j] * x(1)
+end
+
+subroutine case_loop_not_begun(x, y)
+  real(8) :: x(64), y(400)
+  y(1) = x(1)
+  do while (x(1) > 9)
+    y(1) = 2 * y(1)
+  end do
+end

@@ -54,3 +54,15 @@ fn only_loops_that_carry_something_are_unrolled() {
     assert_eq!(nest("y(i, j) = y(i - 1, j - 1) + x(i, j)"), ["3"]);
     assert_eq!(nest("y(i, j) = y(i - 1, j) + x(i, j)"), ["3"]);
 }
+
+#[test]
+fn a_sweep_from_cell_to_cell_takes_work_in_proportion_to_its_cells() {
+    let text = "subroutine f(x, y); real(8) :: x(64), y(400), h(0:49, 0:49)
+        h = x(1)
+        do j = 1, 48; do i = 1, 48; h(i, j) = (h(i - 1, j) + h(i, j - 1) + h(i + 1, j)) / 3; end do; end do
+        y(1) = h(48, 48); end";
+    let source = Arc::new(Source::parse("t.f90", text, &Reading::default()).unwrap());
+    let options = Options { most_statements: 100_000, ..Options::default() };
+    let (y, gradient, _) = run_case(&source, &options, "f", Mode::Traced).unwrap();
+    assert!(y[0] != 0.0 && is_close(gradient[0], 1.0, 1e-12));
+}

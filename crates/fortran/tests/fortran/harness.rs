@@ -213,6 +213,30 @@ pub fn compare(
     mistakes
 }
 
+/// Compares the case that `write` makes of each seed, under the name that it is given.
+pub fn compare_seeded(
+    default: std::ops::Range<u64>,
+    modes: &'static [Mode],
+    write: fn(&str, u64) -> String,
+) {
+    if !has_gfortran() {
+        return;
+    }
+    let (folder, seeds) = (tempfile::tempdir().unwrap(), seeds(default));
+    let names = Vec::from_iter(seeds.clone().map(|seed| format!("case{seed}")));
+    let path = folder.path().join("cases.f90");
+    let cases = names.iter().zip(seeds).map(|(name, seed)| write(name, seed));
+    std::fs::write(&path, String::from_iter(cases)).unwrap();
+    let options = Options { means_turns: true, ..Options::default() };
+    let mistakes = compare(&[path], &names, &options, &|_| modes);
+    assert!(
+        mistakes.is_empty(),
+        "{}\nThe source is in {}",
+        mistakes.join("\n"),
+        folder.keep().display()
+    );
+}
+
 pub fn is_close(found: f64, expected: f64, tolerance: f64) -> bool {
     (found - expected).abs() <= tolerance * expected.abs().max(1.0)
 }

@@ -222,28 +222,13 @@ impl Writer {
     }
 }
 
-fn case(seed: u64) -> String {
+fn case(name: &str, seed: u64) -> String {
     let mut writer = Writer { rng: Rng::with_seed(seed), counters: Vec::new(), labels: 0 };
     let nests = String::from_iter((0..3).map(|nest| writer.do_loop(nest + 1) + "\n"));
-    format!("subroutine nest{seed}(x, y){HEAD}{nests}{TAIL}")
+    format!("subroutine {name}(x, y){HEAD}{nests}{TAIL}")
 }
 
 #[test]
 fn random_nests_give_the_values_and_slopes_of_gfortran() {
-    if !has_gfortran() {
-        return;
-    }
-    let (folder, seeds) = (tempfile::tempdir().unwrap(), seeds(0..150));
-    let path = folder.path().join("nests.f90");
-    std::fs::write(&path, String::from_iter(seeds.clone().map(case))).unwrap();
-    let names = Vec::from_iter(seeds.map(|seed| format!("nest{seed}")));
-    let options = Options { means_turns: true, ..Options::default() };
-    let mistakes =
-        compare(&[path], &names, &options, &|_| &[Mode::Traced, Mode::Known, Mode::Columns]);
-    assert!(
-        mistakes.is_empty(),
-        "{}\nThe source is in {}",
-        mistakes.join("\n"),
-        folder.keep().display()
-    );
+    compare_seeded(0..150, &[Mode::Traced, Mode::Known, Mode::Columns], case);
 }

@@ -200,6 +200,33 @@ fn text_files_are_read_as_gfortran_reads_them() {
         end";
     let data = "a heading\r\n3 1.5,\n\n 2d1 -.5 extra\n'a, b' 2*7 / 9\n 125-1.5 1.5e+2\n    12\n 1.0-1\n\
                 &first n = 1 /\n $SECOND table = 9, 1, , 3 table(1, 2:3) = 2*4. ! n = 2\n n=5 $end\n6\n\n7 8\n";
+    assert_reads_as_gfortran(text, data);
+}
+
+#[test]
+fn files_are_opened_and_left_as_gfortran_does() {
+    if !has_gfortran() {
+        return;
+    }
+    let text = "
+        real(8) :: y(40); logical :: there
+        y = 0
+        open(8, file='none', action='read', iostat=i); y(1) = min(i, 1)
+        open(8, file='data', status='new', iostat=i); y(2) = min(i, 1)
+        open(7, file='data'); read(7, *) y(3)
+        open(7, file='data'); read(7, *) y(4)
+        read(7, '(f1.0 /)', iostat=i) x; y(5) = i
+        read(7, *, iostat=i) x; y(6) = min(i, 1)
+        backspace(7); backspace(7); read(7, *) y(7)
+        open(8, file='made'); inquire(file='made', exist=there); y(8) = merge(1, 0, there)
+        close(7, status='delete'); inquire(file='data', exist=there); y(9) = merge(1, 0, there)
+        print *, sum(y * [(i, i = 1, 40)])
+        end";
+    assert_reads_as_gfortran(text, "1\n2\n3\n");
+}
+
+/// The program reads the file `data`, and prints a weighted sum of `y(40)`.
+fn assert_reads_as_gfortran(text: &str, data: &str) {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("data"), data).unwrap();
     std::fs::write(folder.path().join("t.f90"), text).unwrap();
@@ -219,4 +246,74 @@ fn text_files_are_read_as_gfortran_reads_them() {
     .misfit;
     let expected = compiled(&["t.f90".into()], folder.path())[0];
     assert!(is_close(found, expected, 1e-14), "{found} is not {expected}");
+}
+
+/// The sum of `y` after the loop `do n`, with `x` set to 2 before it.
+fn after_loop(text: &str, ranks: usize, program: Program) -> Result<f64, String> {
+    let source = Arc::new(Source::parse("t.f90", text, &Reading::default())?);
+    let program = Program { time_loop: Some(line_of(text, "do n")), ..program };
+    let hooks = |moment: Moment, variables: &Variables| {
+        match moment {
+            Moment::Before => or_raise(variables.set("x", &input("x").read().into())),
+            Moment::After => {
+                ebbtide_model::add_uncompared_misfit(traced(&or_raise(variables.get("y"))))
+            }
+            _ => {}
+        }
+        None
+    };
+    let model = |comm: &Comm| {
+        drop(or_raise(source.run(comm, &Options::default(), &program, Rc::new(hooks))))
+    };
+    run(ranks, &[], &[2.0], &model).map(|outcome| outcome.misfit)
+}
+
+#[test]
+fn what_is_unset_is_followed_exactly_from_step_to_step() {
+    let misfit = |body: &str| {
+        let head = "real(8) :: x, y(6) = 0, old(4); integer :: wet(4) = [1, 2, 4, 6], calls = 0";
+        let text = format!("{head}\ndo n = 1, 3\n{body}; old = x; calls = calls + 1\nend do\nend");
+        after_loop(&text, 1, Program::default())
+    };
+    assert_eq!(misfit("if (calls == 0) old = 1; y(wet) = y(wet) + old"), Ok(20.0));
+    for body in ["y(wet) = y(wet) + old", "if (calls == 1) old = 1; y(1:4) = y(1:4) + old"] {
+        assert!(misfit(body).unwrap_err().contains("`old`"), "{body}");
+    }
+}
+
+#[test]
+fn a_program_that_stops_early_or_with_an_error_gives_no_answer() {
+    let outcome = |within: &str, after: &str| {
+        let text = format!("real(8) :: x, y\ndo n = 1, 3\ny = x; {within}\nend do\n{after}\nend");
+        let program = Program { peel: 1, runs_to_its_end: true, ..Program::default() };
+        after_loop(&text, 1, program).map_err(|message| message.contains("stops here"))
+    };
+    assert_eq!(outcome("stop", ""), Err(true));
+    for stop in ["error stop", "error stop 'no'", "stop 1", "call exit(2)", "call abort()"] {
+        assert_eq!(outcome("", stop), Err(true), "{stop}");
+    }
+    for stop in ["stop", "stop 0", "stop 'done'", "call exit(0)"] {
+        assert_eq!(outcome("", stop), Ok(2.0), "{stop}");
+    }
+}
+
+#[test]
+fn peers_tags_and_gathers_may_differ_by_step() {
+    let misfit = |call: &str| {
+        let text = format!(
+            "use mpi, same => mpi_in_place; real(8) :: x, y = 0, got, all(3); integer :: side(2), s(3)
+            call mpi_init(i); call mpi_comm_rank(1, me, i)
+            side = [merge(me - 1, mpi_proc_null, me > 0), merge(me + 1, mpi_proc_null, me < 2)]
+            do n = 1, 300
+            k = 1 + mod(n, 2); got = 0; {call}; y = y + got
+            end do\nend"
+        );
+        after_loop(&text, 3, Program::default())
+    };
+    let trade = "call mpi_sendrecv(x * me, 1, mpi_real8, side(k), n, got, 1, mpi_real8, side(3 - k), n, 1, s, i)";
+    assert_eq!(misfit(trade), Ok(150.0 * (6.0 + 2.0)));
+    let gather = "call mpi_gatherv(x * me, 1, mpi_real8, all, [1, 1, 1] * me, [2, 1, 0], mpi_real8, 1, 1, i); if (me == 1) got = all(1)";
+    assert_eq!(misfit(gather), Ok(300.0 * 4.0));
+    let in_place = "m = me; call mpi_allreduce(same, m, 1, mpi_integer, mpi_sum, 1, i); if (me == 0) got = m * x";
+    assert_eq!(misfit(in_place), Ok(300.0 * 6.0));
 }

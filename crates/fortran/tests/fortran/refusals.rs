@@ -60,6 +60,18 @@ fn each_danger_is_refused_at_its_line() {
         ("use hdf5\ny = h5f_acc_rdonly_f", &["t.f90:3", "module `hdf5`"]),
         ("call random_number(t)", &["t.f90:2", "`random_number`"]),
         ("call cpu_time(t)\ny = t", &["clock that is read at t.f90:2"]),
+        (
+            "forall (i = 2:9)\nwhere (x(1:i) > 0)\ny(1:i) = 1\ny(1:i) = 2\nend where\nend forall",
+            &["t.f90:3", "one assignment at a time"],
+        ),
+        ("where (x(1:4) > 9) a = sum(1 / int(x(1:4)))\ny(1) = 1", &["t.f90:2", "divided by zero"]),
+        ("character(9) :: c = '1'\nread (c, '(i1 0)') n", &["t.f90:3", "format"]),
+        ("character(9) :: c = '1'\nread (c, '(i0)') n", &["t.f90:3", "without a width"]),
+        ("character(9) :: c = '1;2'\nread (c, *, iostat=i) n", &["t.f90:3", "semicolon"]),
+        (
+            "g(i) = 1\ncontains\nfunction g(i); real(8), pointer :: g; end function",
+            &["t.f90:2", "`g` is not an array"],
+        ),
         ("y = (1\ny = 1\ncall\ny = 2", &["t.f90:2"]),
     ];
     cases.iter().for_each(|(body, words)| assert_refused(&Options::default(), body, words));
@@ -114,15 +126,18 @@ fn an_omitted_routine_spoils_what_it_could_change_indirectly() {
         ("call o(); y = g", "(); type(plain) :: d; d = 1d0"),
         ("b%v = 2; call o(b); y = b%v", "(b); type(plain), intent(out) :: b"),
         ("call o(); y = counted()", "(); i = counted()"),
+        ("call o(); y = g", "(); real(8) :: g; read (7, settings)"),
+        ("k = 1; call o(); y = k", "(); print *, (k, k = 1, 3)"),
+        ("call o(b); y = b%v", "(b); type(plain) :: b; write (b%name, *) 1"),
     ];
     for (call, omitted) in cases {
         let body = format!(
             "call inner(y); end
             subroutine inner(y); use m; real(8) :: y(1); type(view) :: c; type(plain) :: b
             g = 1; c%p => g; {call}; end
-            module m; real(8), target :: g
+            module m; real(8), target :: g; integer :: k; namelist /settings/ g
             type view; real(8), pointer :: p; end type
-            type plain; real(8) :: v = 0; end type
+            type plain; real(8) :: v = 0; character(9) :: name; end type
             interface assignment(=); module procedure put; end interface
             contains
             subroutine put(b, v); type(plain), intent(out) :: b; real(8), intent(in) :: v; g = v; end subroutine
@@ -133,6 +148,48 @@ fn an_omitted_routine_spoils_what_it_could_change_indirectly() {
         );
         assert_refused(&options, &body, &["`o` may change"]);
     }
+}
+
+#[test]
+fn an_omitted_routine_may_move_pointers_and_allocatables() {
+    let options = Options { omit: vec!["o".into()], ..Options::default() };
+    let body = |omitted: &str| {
+        format!(
+            "type box; real(8), allocatable :: z(:); end type; type(box) :: b, c
+            real(8), target :: old, new; real(8), pointer :: now; real(8), allocatable :: q(:), r(:)
+            now => old; allocate (q(2), b%z(3)); call o(); old = 1; new = 2; y = now + size(q) + size(b%z)
+            contains
+            subroutine o(); real(8), allocatable :: own(:); {omitted}; end subroutine
+            subroutine aim(p); real(8), pointer :: p; p => new; end subroutine
+            subroutine drop(p); real(8), allocatable, intent(out) :: p(:); end subroutine"
+        )
+    };
+    let moves = ["now => new", "call aim(now)", "call drop(q)", "q = [1, 2, 3]", "b = c"];
+    for omitted in moves.into_iter().chain(["call move_alloc(r, q)", "deallocate (b%z)"]) {
+        assert_refused(&options, &body(omitted), &["t.f90:4", "an omitted routine"]);
+    }
+    let keeps = "allocate (own(0:2)); own = [1, 2]; now = 5; q = 0; b%z(:) = own";
+    assert_eq!(outcome(&options, &body(keeps)).map(|y| y[0]), Ok(6.0));
+    let shared = "common // t; t = 1; call o(); y = t; end
+        subroutine o(); real(8) :: t, u; common t; equivalence (t, u); u = 2";
+    assert_refused(&Options { scratch: vec!["t".into()], ..options }, shared, &["EQUIVALENCE"]);
+}
+
+#[test]
+fn promoted_reals_have_one_kind_but_generic_names_tell_them_apart() {
+    let text = "module m; integer, parameter :: sp = kind(1.0)
+        interface which; module procedure single, double; end interface
+        interface only; module procedure double; end interface
+        contains
+        integer function single(x); real(sp) :: x; single = 1; end function
+        integer function double(x); real(8) :: x; double = 2; end function
+        end module
+        subroutine f(x, y); use m; real(8) :: x(64), y(400)
+        y(1:5) = [sp, which(1.), which(1d0), only(1.), double(1.)]; end";
+    let promotes = Reading { promotes: true, ..Reading::default() };
+    let source = Arc::new(Source::parse("t.f90", text, &promotes).unwrap());
+    let (y, ..) = run_case(&source, &Options::default(), "f", Mode::Traced).unwrap();
+    assert_eq!(y[..5], [8.0, 1.0, 2.0, 2.0, 2.0]);
 }
 
 #[test]

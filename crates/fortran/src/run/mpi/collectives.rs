@@ -7,7 +7,7 @@ use crate::memory::{Numeric, Subscript, Type, View};
 use crate::run::Machine;
 use crate::run::arithmetic::Numbers;
 use crate::run::expressions::Value;
-use ebbtide_model::Reduction;
+use ebbtide_model::{Comm, Reduction, Traced, check, concatenate};
 
 impl Machine {
     /// What these ranks know while tracing, if each knows all of its buffer. So a size that one rank has
@@ -170,13 +170,13 @@ impl Machine {
     fn gather(&self, a: Arguments, has_root: bool, has_counts: bool) -> usize {
         let last = 7 + usize::from(has_root) + usize::from(has_counts);
         let (team, own) = (a.team(last - 1), a.buffer(0, a.integer(1), 2));
-        require!(!a.is(0, "mpi_in_place"), "MPI_IN_PLACE can be traced only in a reduction");
         let (ranks, receives) =
             (team.comm.size(), !has_root || a.root(last - 2, &team) == team.comm.rank());
         let counts = match has_counts {
             false => vec![own.size(); ranks],
-            true if has_root => {
-                self.require_once("`mpi_gatherv`");
+            // Only the root need have the counts.
+            true if has_root && !receives && !self.runs_once() => vec![0; ranks],
+            true if has_root && self.runs_once() => {
                 let told = self
                     .told(&team, 0..ranks, || Some(vec![own.size() as f64]))
                     .expect("every rank knows its count");
@@ -190,6 +190,12 @@ impl Machine {
         let (sent, sizes) = (team.clone(), counts.clone());
         match self.told_by_all(&team, &own) {
             Some(told) => self.store_elements(&all, told.concat()),
+            None if has_root && has_counts && !self.runs_once() => {
+                let root = a.root(last - 2, &team);
+                self.deliver(&[self.load(&own).numbers()], &all, move |x| {
+                    sent_to_root(&sent.comm, x[0], &sizes, root)
+                })
+            }
             None => self.deliver(&[self.load(&own).numbers()], &all, move |x| {
                 sent.comm.allgatherv(x[0], &sizes)
             }),
@@ -220,4 +226,19 @@ impl Machine {
         }
         last
     }
+}
+
+/// On the root, every rank's `own` in a row. The others get nothing, and need no counts.
+fn sent_to_root(comm: &Comm, own: Traced, counts: &[usize], root: usize) -> Traced {
+    let comm = comm.dup();
+    comm.send(own, root, 0);
+    if comm.rank() != root {
+        return own.narrow(0, 0..0);
+    }
+    let part = |(rank, &count): (usize, &usize)| {
+        let received = comm.recv(&ebbtide_model::Type::new(own.dtype(), &[count]), rank, 0);
+        check(received.count.eq(count), "the ranks give different counts here");
+        received.data
+    };
+    concatenate(&Vec::from_iter(counts.iter().enumerate().map(part)), 0)
 }

@@ -6,11 +6,12 @@ mod collectives;
 use super::Machine;
 use super::arithmetic::Numbers;
 use super::calls::Actual;
+use super::names::Entity;
 use crate::graph::{Graph, Mask, Node, dimensions};
 use crate::halt::{refuse, require};
 use crate::memory::{Data, Numeric, Subscript, Type, View};
 use crate::read::syntax::{Argument, Expr};
-use ebbtide_model::{Comm, DType, Traced, check, constant, when};
+use ebbtide_model::{Binary, Comm, DType, Traced, check, constant, when};
 use std::rc::Rc;
 
 /// As in `mpif.h`.
@@ -47,8 +48,11 @@ struct Request {
     mask: Mask,
     /// Of a receive that has not been made yet.
     receive: Option<Receive>,
-    envelope: [i64; 2],
+    envelope: Envelope,
 }
+
+/// The other rank, and the tag.
+type Envelope = (i64, Node);
 
 struct Receive {
     buffer: View,
@@ -130,12 +134,15 @@ impl Arguments<'_> {
             .unwrap_or_else(|| refuse!("this is not a communicator"))
     }
 
+    /// MPI knows such a constant by its address, so it may come under any name.
     fn is(&self, at: usize, constant: &str) -> bool {
-        self.expression(at).name().is_some_and(|name| &**name == constant)
+        let entity = self.expression(at).name().and_then(|name| self.machine.entity(name, false));
+        matches!(entity, Some(Entity::Variable(View { data: Data::Numbers(store), .. })) if &*store.name == constant)
     }
 
     /// The buffer at `at`, with so many items of the type at `ty`.
     fn buffer(&self, at: usize, count: i64, ty: usize) -> View {
+        require!(!self.is(at, "mpi_in_place"), "MPI_IN_PLACE can be traced only in a reduction");
         let (machine, handle) = (self.machine, self.integer(ty));
         let derived =
             machine.messages.borrow().types.get((handle - FIRST_DERIVED_TYPE) as usize).cloned();
@@ -156,8 +163,8 @@ impl Arguments<'_> {
             }
         };
         let fits = match (derived.map_or(handle, |each| each.base), &view.ty) {
-            // A program that counts on promotion names the promoted type.
-            (2, Type::Numeric(Numeric::Real(4))) => machine.source.promotes,
+            // Either datatype is as wide as the promoted reals.
+            (1 | 2, Type::Numeric(Numeric::Real(_))) if machine.source.promotes => true,
             (1, Type::Numeric(Numeric::Real(4)))
             | (2, Type::Numeric(Numeric::Real(8)))
             | (5, Type::Numeric(Numeric::Logical)) => true,
@@ -170,14 +177,20 @@ impl Arguments<'_> {
         view
     }
 
-    fn envelope(&self, at: usize, team: &Team) -> [i64; 2] {
-        let [peer, tag] = [at, at + 1].map(|at| self.integer(at));
-        require!(peer != -1 && tag != -1, "MPI_ANY_SOURCE and MPI_ANY_TAG cannot be traced");
-        require!(
-            peer == PROC_NULL || (0..team.comm.size() as i64).contains(&peer),
-            "there is no rank {peer}"
-        );
-        [peer, tag]
+    fn envelope(&self, at: usize, team: &Team) -> Envelope {
+        const ANY: &str = "MPI_ANY_SOURCE and MPI_ANY_TAG cannot be traced";
+        let (machine, peer) = (self.machine, self.integer(at));
+        let tag = machine.indices(self.expression(at + 1));
+        require!(tag.shape.is_empty(), "a tag must be one integer");
+        let is_a_rank = (0..team.comm.size() as i64).contains(&peer);
+        machine.memory.forbid(&(!is_a_rank && peer != PROC_NULL).into(), &|| match peer {
+            -1 => ANY.into(),
+            _ => format!("there is no rank {peer}"),
+        });
+        let is_negative = machine.graph().binary(Binary::Less, &tag.node, &0.into());
+        machine.memory.forbid(&is_negative, &|| format!("this tag is negative, and {ANY}"));
+        let is_valid = is_a_rank && is_negative.number() != Some(1.0);
+        (if is_valid { peer } else { PROC_NULL }, tag.node)
     }
 
     fn root(&self, at: usize, team: &Team) -> usize {
@@ -187,12 +200,20 @@ impl Arguments<'_> {
             .unwrap_or_else(|| refuse!("there is no such root"))
     }
 
-    fn set_status(&self, at: usize, envelopes: &[[i64; 2]]) {
-        if !self.is(at, "mpi_status_ignore") && !self.is(at, "mpi_statuses_ignore") {
-            self.set_all(
-                at,
-                &Vec::from_iter(envelopes.iter().flat_map(|&[source, tag]| [source, tag, 0])),
-            );
+    fn set_status(&self, at: usize, envelopes: &[Envelope]) {
+        if self.is(at, "mpi_status_ignore") || self.is(at, "mpi_statuses_ignore") {
+            return;
+        }
+        let parts = envelopes.iter().flat_map(|(source, tag)| {
+            [
+                (*source).into(),
+                if *source == PROC_NULL { (-1).into() } else { tag.clone() },
+                0.into(),
+            ]
+        });
+        let status = self.elements(at, 3 * envelopes.len() as i64);
+        for (element, part) in status.elements(self.machine.graph()).zip(parts) {
+            self.machine.set_integer(&element, part);
         }
     }
 }
@@ -225,7 +246,11 @@ impl Machine {
                 1
             }
             "finalize" => 0,
-            "barrier" | "type_commit" | "type_free" | "comm_free" => 1,
+            "barrier" | "type_commit" => 1,
+            "type_free" | "comm_free" => {
+                a.set(0, 0);
+                1
+            }
             "abort" => {
                 self.memory.forbid(&true.into(), &|| "the program aborts here".into());
                 2
@@ -265,20 +290,26 @@ impl Machine {
         let nodes = Vec::from_iter(
             nodes.iter().map(|x| (self.memory.require_set(&x.node), dimensions(&x.shape))),
         );
+        // A receive is given only its tag, and may get anything.
+        let may_follow_reals =
+            nodes.iter().any(|(node, axes)| node.rests_on_reals() || axes.is_empty());
         let result = result.map(|view| {
             let (&Type::Numeric(ty), shape) = (&view.ty, view.shape()) else {
                 unreachable!("a buffer has numbers")
             };
-            let rests_on_reals = ty.dtype() == DType::Float
-                || nodes.is_empty()
-                || nodes.iter().any(|(node, _)| node.rests_on_reals());
             Numbers {
-                node: graph.leaf(&dimensions(&shape), ty.dtype(), rests_on_reals),
+                node: graph.leaf(
+                    &dimensions(&shape),
+                    ty.dtype(),
+                    ty.dtype() == DType::Float || may_follow_reals,
+                ),
                 imaginary: None,
                 ty,
                 shape,
             }
         });
+        // A statement that has sent or received cannot run again by cases.
+        self.memory.oldest_changed.set(0);
         let leaf = result.as_ref().map(|result| result.node.clone());
         self.memory.add_effect(
             nodes.iter().map(|(node, _)| node.clone()).chain([test.clone()]).collect(),
@@ -311,21 +342,26 @@ impl Machine {
     }
 
     fn between_two(&self, name: &str, a: Arguments) -> Option<usize> {
-        let send = |at: usize, team: usize| {
+        // All that may split a statement into cases is worked out before anything is sent.
+        let side = |at: usize, team: usize| {
             let (buffer, team) = (a.buffer(at, a.integer(at + 1), at + 2), a.team(team));
-            let envelope @ [peer, tag] = a.envelope(at + 3, &team);
-            if peer != PROC_NULL {
-                self.message(&[self.load(&buffer).numbers()], None, move |x| {
-                    team.comm.send(x[0], peer, tag);
+            let envelope = a.envelope(at + 3, &team);
+            (Some(buffer).filter(|_| envelope.0 != PROC_NULL), team, envelope)
+        };
+        let send = |(buffer, team, (peer, tag)): (Option<View>, Rc<Team>, Envelope)| {
+            if let Some(buffer) = &buffer {
+                let parts = [
+                    self.load(buffer).numbers(),
+                    Numbers::scalar(tag.clone(), Numeric::Integer(4)),
+                ];
+                self.message(&parts, None, move |x| {
+                    team.comm.send(x[0], peer, x[1].reshape(&[]));
                     None
                 });
             }
-            self.request(Some(buffer).filter(|_| peer != PROC_NULL), None, envelope)
+            self.request(buffer, None, (peer, tag))
         };
-        let receive = |at: usize, team: usize| {
-            let (buffer, team) = (a.buffer(at, a.integer(at + 1), at + 2), a.team(team));
-            let envelope = a.envelope(at + 3, &team);
-            let buffer = Some(buffer).filter(|_| envelope[0] != PROC_NULL);
+        let receive = |(buffer, team, envelope): (Option<View>, Rc<Team>, Envelope)| {
             buffer.iter().for_each(|buffer| {
                 self.spoil(
                     buffer,
@@ -338,13 +374,14 @@ impl Machine {
             self.request(buffer.clone(), buffer.map(|buffer| Receive { buffer, team }), envelope)
         };
         match name {
-            "send" | "ssend" | "bsend" | "rsend" => drop(self.wait(send(0, 5))),
-            "isend" | "issend" => a.set(6, send(0, 5)),
-            "irecv" => a.set(6, receive(0, 5)),
-            "recv" => a.set_status(6, &[self.wait(receive(0, 5))]),
+            "send" | "ssend" | "bsend" | "rsend" => drop(self.wait(send(side(0, 5)))),
+            "isend" | "issend" => a.set(6, send(side(0, 5))),
+            "irecv" => a.set(6, receive(side(0, 5))),
+            "recv" => a.set_status(6, &[self.wait(receive(side(0, 5)))]),
             "sendrecv" => {
-                self.wait(send(0, 10));
-                a.set_status(11, &[self.wait(receive(5, 10))]);
+                let (outgoing, incoming) = (side(0, 10), side(5, 10));
+                self.wait(send(outgoing));
+                a.set_status(11, &[self.wait(receive(incoming))]);
             }
             "wait" | "waitall" => {
                 let at = usize::from(name == "waitall");
@@ -367,7 +404,7 @@ impl Machine {
         })
     }
 
-    fn request(&self, buffer: Option<View>, receive: Option<Receive>, envelope: [i64; 2]) -> i64 {
+    fn request(&self, buffer: Option<View>, receive: Option<Receive>, envelope: Envelope) -> i64 {
         let messages = &mut *self.messages.borrow_mut();
         // Handles begin again, so that they are the same in every step.
         messages.last_request =
@@ -387,9 +424,9 @@ impl Machine {
     }
 
     /// Gives the source and the tag.
-    fn wait(&self, handle: i64) -> [i64; 2] {
+    fn wait(&self, handle: i64) -> Envelope {
         if handle == 0 {
-            return [-1, -1];
+            return (-1, (-1).into());
         }
         let mut messages = self.messages.borrow_mut();
         let at = messages
@@ -402,8 +439,18 @@ impl Machine {
         // Messages with one envelope match their receives in order.
         for earlier in &mut messages.requests[..at] {
             let is_alike = |each: &mut Receive| {
-                request.receive.as_ref().is_some_and(|own| Rc::ptr_eq(&own.team, &each.team))
-                    && earlier.envelope == request.envelope
+                let ((peer, tag), (other, its_tag)) = (&request.envelope, &earlier.envelope);
+                let is_rival = peer == other
+                    && request
+                        .receive
+                        .as_ref()
+                        .is_some_and(|own| Rc::ptr_eq(&own.team, &each.team));
+                if is_rival && !tag.is_same(its_tag) {
+                    self.memory.forbid(&self.graph().binary(Binary::Equal, tag, its_tag), &|| {
+                        "an earlier receive has this one's source and tag, so wait for that first".into()
+                    });
+                }
+                is_rival && tag.is_same(its_tag)
             };
             ended.extend(
                 earlier
@@ -422,14 +469,14 @@ impl Machine {
             );
             self.memory.in_flight.borrow_mut().retain(|(own, ..)| *own != handle);
             let Some(Receive { buffer, team }) = receive else { continue };
-            let (Type::Numeric(ty), [peer, tag], size) =
-                (&buffer.ty, request.envelope, buffer.size())
+            let (Type::Numeric(ty), (peer, tag), size) =
+                (&buffer.ty, request.envelope.clone(), buffer.size())
             else {
                 continue;
             };
             let room = ebbtide_model::Type::new(ty.dtype(), &[size]);
-            self.deliver(&[], &buffer, move |_| {
-                let received = team.comm.recv(&room, peer, tag);
+            self.deliver(&[Numbers::scalar(tag, Numeric::Integer(4))], &buffer, move |x| {
+                let received = team.comm.recv(&room, peer, x[0].reshape(&[]));
                 check(
                     received.count.eq(size),
                     "this message is shorter than its receive's count, which cannot be traced",
