@@ -119,7 +119,8 @@ def test_one_worker_may_take_the_room_for_rows_that_the_others_leave(node):
     node("desk", "127.0.0.1:0", memory="512MiB")
     await_up("desk", 1)
     options = {"ranks": 8, "ranks_per_process": 1, "memory": "8MiB", "cluster": "desk"}
-    eb.gradient(model, {"x": np.zeros(2**14), "writer": 3.0}, **options, **FRUGAL)
+    inputs = {"x": np.zeros(2**14), "writer": 3.0}
+    eb.gradient(eb.trace(model, inputs, ranks=8, compare=False), inputs, **options, **FRUGAL)
 
 
 def submit_rows(node, rows):
@@ -165,7 +166,7 @@ def test_a_delay_that_an_input_decides_runs_within_its_budget(cluster):
             mail = comm.recv(2**15, np.where(n >= late, other, eb.PROC_NULL))
             return np.sin(x + mail.mean())
 
-        eb.add_misfit(eb.time_loop(step, inputs["x"][comm.rank], 200), own=True)
+        eb.add_misfit(eb.time_loop(step, inputs["x"][comm.rank], 200), compare=False)
 
     inputs = {"x": np.array([0.3, 0.8]), "late": 8.0}
     options = {"ranks": 2, "wrt": "x", "interpret": True, "cluster": cluster, "fresh": True}

@@ -103,6 +103,7 @@ def trace(
     `model` is a function, `"coastal"`, `"file.py:function"`, `"package.module:function"`, or the
     path of a saved program. A model that is not proved to give the answer of one rank is compared
     with a run on fewer ranks in every job. `compare=False` saves that run, and its results say so.
+    A model that cannot be traced on fewer ranks runs only with that option.
     `compare="forward"` compares only the misfit and the outputs, which takes far less memory.
 
     A grid model that is wholly proved runs on blocks. Any other runs on plain ranks, and `plan`

@@ -27,7 +27,18 @@ def cluster(tmp_path_factory):
 
 def runner(run, cluster):
     defaults = {"cluster": cluster, "fresh": True, "threads": 2, "progress": False}
-    return lambda model, inputs, **options: run(model, inputs, **defaults | options)
+
+    def running(model, inputs, **options):
+        try:
+            return run(model, inputs, **defaults | options)
+        except eb.InputError as error:
+            # Many models here are written for one rank count. `test_standing.py` tests this refusal.
+            if "not compared with fewer ranks" not in str(error):
+                raise
+        program = eb.trace(model, inputs, ranks=options.get("ranks"), compare=False)
+        return run(program, inputs, **defaults | options)
+
+    return running
 
 
 @pytest.fixture(scope="session")

@@ -126,7 +126,8 @@ def delayed(comm, inputs):
         old = eb.when(n >= delay, lambda: comm.recv(u.shape, other), lambda: eb.zeros(u.shape))
         return u + 1e-9 * np.sin(old)
 
-    eb.add_misfit((eb.time_loop(step, x * inputs["ones"][comm.rank], steps=600) - 2) ** 2, own=True)
+    last = eb.time_loop(step, x * inputs["ones"][comm.rank], steps=600)
+    eb.add_misfit((last - 2) ** 2, compare=False)
 
 
 def test_late_messages_need_no_more_memory(calibrate):

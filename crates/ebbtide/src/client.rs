@@ -335,6 +335,7 @@ fn submission<'a>(
     is_profiled: bool,
     memo: &'a Memo,
 ) -> Result<Submission<'a>> {
+    problem.program.check_reference().map_err(crate::Error::Input)?;
     // However its names are listed, it is one job.
     let wrt = BTreeSet::from_iter(problem.wrt(&goal).iter().cloned()).into_iter().collect();
     let goal = if goal == Goal::Forward { goal } else { Goal::Gradient { wrt } };

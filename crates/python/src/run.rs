@@ -107,7 +107,7 @@ impl Program {
     /// Whether the model, and not the user, keeps it from being held against one rank.
     #[getter]
     fn falls_short(&self) -> bool {
-        matches!(self.0.rank_check().standing, Standing::NoReference | Standing::Short)
+        self.0.rank_check().standing == Standing::Short
     }
 
     fn compared_forward(&self) -> Self {

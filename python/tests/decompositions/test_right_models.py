@@ -109,8 +109,8 @@ def test_a_whole_field_may_be_cut_by_a_partition_file(forward, cut):
         assert comm.size == 4
         eb.add_misfit(PARTITIONS[cut](inputs["f"], np.asarray(inputs["owner"]) == comm.rank))
 
-    with pytest.warns(UserWarning, match="not compared with fewer ranks"):
-        result = forward(model, INPUTS | {"owner": OWNER}, ranks=4, interpret=True)
+    result = forward(model, INPUTS | {"owner": OWNER}, ranks=4, interpret=True)
+    assert result.rank_check.startswith("not compared with fewer ranks")
     assert result.misfit == pytest.approx(np.sum(INPUTS["f"] ** 2), rel=1e-14)
 
 

@@ -292,22 +292,43 @@ def served(comm, inputs):
         eb.add_misfit(total)
 
 
-def test_a_server_alone_is_no_reference(forward):
-    with pytest.warns(UserWarning, match="not compared with fewer ranks"):
-        two = forward(served, INPUTS, ranks=2)
+def only_with_a_word(model, inputs, ranks, cluster):
+    options = {"cluster": cluster, "progress": False, "interpret": True}
+    with pytest.raises(eb.InputError, match="not compared with fewer ranks.*compare=False"):
+        eb.forward(model, inputs, ranks=ranks, **options)
+    return eb.forward(eb.trace(model, inputs, ranks=ranks, compare=False), inputs, **options)
+
+
+@pytest.mark.parametrize(("width", "ranks"), [(8, 16), (7, 21), (40, 80)])
+def test_a_fixed_layout_is_compared_with_the_fewest_ranks_that_fill_it(cluster, width, ranks):
+    def model(comm, inputs, is_mistaken=False):
+        np.arange(comm.size).reshape(-1, width)
+        own = inputs["x"][share(comm, 1680)]
+        eb.add_misfit((own - (own.mean() if is_mistaken else comm.sum(own) / 1680)) ** 2)
+
+    inputs = {"x": np.arange(1680.0)}
+    options = {"ranks": ranks, "cluster": cluster, "progress": False, "interpret": True}
+    with pytest.raises(eb.RunError, match=f"on {ranks} ranks and .* on {width} ranks"):
+        eb.forward(lambda *given: model(*given, True), inputs, **options)
+    results = eb.forward(model, inputs, **options), only_with_a_word(model, inputs, width, cluster)
+    assert [result.misfit for result in results] == pytest.approx([1680 * inputs["x"].var()] * 2)
+    assert results[0].rank_check == f"compared with a run on {width} ranks"
+
+
+def test_a_server_alone_is_no_reference(forward, cluster):
+    two = only_with_a_word(served, INPUTS, 2, cluster)
     five = forward(served, INPUTS, ranks=5)
     assert five.provenance["rank_check"] == "compared with a run on 2 ranks"
     wanted = INPUTS["k"] * (INPUTS["k"] + INPUTS["x"].sum())
     assert [two.misfit, five.misfit] == pytest.approx([wanted] * 2, rel=1e-14)
 
 
-def test_a_partition_for_one_rank_count_has_no_reference(forward):
+def test_a_partition_for_one_rank_count_has_no_reference(cluster):
     def model(comm, inputs):
         mine = np.flatnonzero(np.asarray(inputs["owner"]) == comm.rank)
         eb.add_misfit(inputs["x"][mine] * comm.sum(inputs["x"][mine]))
 
-    with pytest.warns(UserWarning, match="not compared with fewer ranks"):
-        result = forward(model, INPUTS | {"owner": np.arange(24) % 4}, ranks=4)
+    result = only_with_a_word(model, INPUTS | {"owner": np.arange(24) % 4}, 4, cluster)
     assert result.misfit == pytest.approx(INPUTS["x"].sum() ** 2, rel=1e-14)
     assert result.provenance["rank_check"].startswith("not compared")
 
@@ -342,8 +363,8 @@ def test_an_interruption_does_not_drop_the_comparison(error):
 
 
 def test_a_model_that_fails_on_fewer_ranks_says_so():
-    with pytest.warns(UserWarning, match="not compared .* needs two"):
-        eb.trace(failing_alone(ValueError("needs two")), INPUTS, ranks=2)
+    program = eb.trace(failing_alone(ValueError("needs two")), INPUTS, ranks=2)
+    assert program.rank_check.startswith("not compared") and "needs two" in program.rank_check
 
 
 def test_tracing_runs_nothing():

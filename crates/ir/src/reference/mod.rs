@@ -144,8 +144,23 @@ impl ClassedProgram {
         if program.reference.take().is_some() {
             let text = "not compared, since the comparison was turned off";
             Standing::Waived.saying(text).note_in(&mut program.notes);
+        } else if self.check_reference().is_err() {
+            RankCheck { standing: Standing::Waived, ..self.rank_check() }
+                .note_in(&mut program.notes);
         }
         program
+    }
+
+    /// Refuses a job whose answer nothing would check, until the user has said that this is meant.
+    pub fn check_reference(&self) -> Result<(), String> {
+        match self.rank_check() {
+            check if check.standing == Standing::NoReference => Err(format!(
+                "this model is {check}. So nothing would show a mistake in its division among the \
+                 ranks. Let it run on fewer, or do without: give `--no-compare`, or use \
+                 `eb.trace(..., compare=False)` (Rust: `Program::uncompared`)"
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// The program with only a forward run of its reference, which holds no snapshots.

@@ -11,8 +11,10 @@ use crate::trace::{Trace, own};
 use ebbtide_ir::Op;
 use std::cell::LazyCell;
 
-/// The most ranks that are tried for a model that cannot be traced on fewer.
+/// The most ranks that are tried for a model that can be traced on fewer, but is not whole there.
 const FEW: usize = 4;
+/// Above this, only the divisors of the job's count are tried, since a model may fail on its last rank.
+const SEVERAL: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Search {
@@ -28,9 +30,14 @@ pub(super) fn search(job: &Trace, retrace: &mut Retrace) -> Result<Search, Error
     let [of_own, of_others] =
         [true, false].map(|are_own| LazyCell::new(move || Coverage::of_terms(job, are_own)));
     let of_all = LazyCell::new(|| Coverage::of_all(job));
-    let mut found = Search::default();
-    for count in 1..ranks.min(FEW + 1) {
-        match retrace(count)? {
+    let (mut found, mut was_traced) = (Search::default(), false);
+    for count in (1..ranks).filter(|&count| count <= SEVERAL || ranks.is_multiple_of(count)) {
+        if was_traced && count > FEW {
+            break;
+        }
+        let traced = retrace(count)?;
+        was_traced |= traced.is_ok();
+        match traced {
             Ok(trace)
                 if let Some(table) = partition_beyond(job, count)
                     && !of_all.is_outgrown_by(&Coverage::of_all(&trace))
