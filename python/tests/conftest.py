@@ -32,7 +32,7 @@ def runner(run, cluster):
         try:
             return run(model, inputs, **defaults | options)
         except eb.InputError as error:
-            # Many models here are written for one rank count. `test_standing.py` tests this refusal.
+            # Many models here suit one rank count. `test_standing.py` tests this refusal.
             if "not compared with fewer ranks" not in str(error):
                 raise
         program = eb.trace(model, inputs, ranks=options.get("ranks"), compare=False)

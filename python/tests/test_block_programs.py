@@ -100,3 +100,66 @@ def test_a_model_of_one_layer_may_carry_and_sum_its_interfaces(gradient):
 
     result = gradient(model, {"start": np.ones((1, 6, 9))}, wrt="start", ranks=2)
     assert (result.gradient["start"] == 1.75).all()
+
+
+def on_both_engines(gradient, model, inputs, wrt):
+    assert eb.trace(model, inputs, ranks=4).blocks == "yes"
+    found = gradient(model, inputs, wrt=wrt, ranks=4, interpret=True)
+    wanted = gradient(model, inputs, wrt=wrt, ranks=1, interpret=True, plain_ranks=True)
+    assert_agree(found, wanted, tolerance=1e-11)
+    return found
+
+
+@pytest.mark.parametrize(
+    "term",
+    [
+        lambda f, h, slope: 9.81 / f * slope * np.abs(9.81 / f * slope) / h,
+        lambda f, h, slope: np.sqrt(f * f * h * h + slope * slope),
+    ],
+)
+def test_a_function_of_y_may_lie_under_a_root_or_a_pole(gradient, term):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["h"].shape)
+        f = inputs["f"][grid.tile[0], None]
+
+        def step(h, n):
+            p = grid.exchange(h)
+            return h - 1e-4 * term(f, h, grid.at(p, x=1) - grid.at(p, x=-1))
+
+        eb.add_misfit(eb.time_loop(step, grid.read(inputs["h"]), 3) ** 2)
+
+    inputs = {"f": np.linspace(1, 2, 20), "h": 1 + np.random.default_rng(0).random((20, 30))}
+    on_both_engines(gradient, model, inputs, ["f", "h"])
+
+
+def test_a_root_beyond_a_coast_fails_no_gradient(gradient):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["depth"].shape)
+        depth = grid.read(inputs["depth"])
+
+        def step(z, n):
+            column, p = grid.exchange(depth * z, z)
+            return z + 0.01 * np.sqrt(grid.at(column) + grid.at(column, x=1)) * grid.at(p, x=1)
+
+        eb.add_misfit(eb.time_loop(step, 1 + depth, 3) ** 2)
+
+    depth = 2 + np.random.default_rng(0).random((20, 30))
+    depth[:, 0] = 0
+    on_both_engines(gradient, model, {"depth": depth}, "depth")
+
+
+def test_an_edge_has_no_roots_or_kinks_in_other_cells(gradient):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["depth"].shape)
+        west, depth = grid.edge("west"), grid.read(inputs["depth"])
+
+        def step(t, n):
+            edge, inner = west.take(t), west.take(t, inward=1)
+            speed = np.sqrt(west.take(depth))[None] + np.hypot(edge[0], edge[1])[None]
+            return west.set(t, edge + 0.1 * speed * inner)
+
+        eb.add_misfit((eb.time_loop(step, grid.read(inputs["start"]), 3) - 1) ** 2)
+
+    inputs = {"depth": np.ones((20, 30)), "start": np.ones((2, 20, 30))}
+    inputs["depth"][8:12, 15:20] = inputs["start"][:, :5] = 0
+    assert on_both_engines(gradient, model, inputs, ["depth", "start"]).kinks == 3 * 5

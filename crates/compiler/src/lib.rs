@@ -146,6 +146,9 @@ fn differentiated(
         watch.traced(Pass::Windows, rank, &code)?;
 
         let mut hoisted = adjoint::hoist(&code, wrt);
+        if let Blocks::Whole(whole) = &program.blocks {
+            hoisted.whole = Some(whole.clone());
+        }
         watch.hoisted(Pass::Hoist, rank, &hoisted)?;
 
         adjoint::prune(&mut hoisted.main);

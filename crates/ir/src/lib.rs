@@ -38,7 +38,7 @@ mod walk;
 
 pub use array::{Array, SLACK, prefetch};
 pub use builder::{BuildError, Builder, Built, Probed, Received, Request};
-pub use cells::WrongCell;
+pub use cells::{Asked, CellSet, WrongCell};
 pub use classes::{AsClasses, ClassedProgram, Member};
 pub use eval::{BlockError, EvalError, Part, Prepared, PreparedBlock, Scalars, Strip};
 pub use exact_sum::ExactSum;

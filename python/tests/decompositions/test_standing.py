@@ -294,7 +294,7 @@ def served(comm, inputs):
 
 def only_with_a_word(model, inputs, ranks, cluster):
     options = {"cluster": cluster, "progress": False, "interpret": True}
-    with pytest.raises(eb.InputError, match="not compared with fewer ranks.*compare=False"):
+    with pytest.raises(eb.InputError, match=r"(?s)not compared with fewer ranks.*compare=False"):
         eb.forward(model, inputs, ranks=ranks, **options)
     return eb.forward(eb.trace(model, inputs, ranks=ranks, compare=False), inputs, **options)
 

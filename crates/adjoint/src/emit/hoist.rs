@@ -2,7 +2,8 @@
 
 use super::{Emitter, Names, Runs};
 use crate::powers::{Derivative, as_powers};
-use ebbtide_ir::{Block, RankProgram, Tables};
+use ebbtide_ir::{Block, RankProgram, Tables, WholeGrid};
+use std::sync::Arc;
 
 /// A rank's program without repeated or needlessly looped work.
 pub struct Hoisted {
@@ -11,6 +12,8 @@ pub struct Hoisted {
     pub main: Block,
     /// How many of the first phases get the plain adjoint. All ranks must have the same.
     pub plain_phases: usize,
+    /// What it was made from, if it runs on blocks.
+    pub whole: Option<Arc<WholeGrid>>,
 }
 
 /// It is prepared for a gradient with respect to the inputs in `wrt`, if there are any.
@@ -26,7 +29,7 @@ pub fn hoist(rank: &RankProgram, wrt: &[&str]) -> Hoisted {
     emitter.open(Runs::AtMostOnce);
     emitter.inline(&rank.main, &mut Names::default(), Some(&rank.tables.types));
     let main = emitter.close(Vec::new());
-    Hoisted { emitter, main, plain_phases: 0 }
+    Hoisted { emitter, main, plain_phases: 0, whole: None }
 }
 
 impl Hoisted {

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 impl Writer for Emitter {
     fn apply(&mut self, op: Op, args: &[Value]) -> Value {
-        let ty = output_types(&op, args, None, &self.tables).expect("rules keep types").remove(0);
-        self.expression(op, args.to_vec(), ty)
+        let args = self.with_lines_widened(&op, args);
+        let ty = output_types(&op, &args, None, &self.tables).expect("rules keep types").remove(0);
+        self.expression(op, args, ty)
     }
 
     fn float(&mut self, x: f64) -> Value {
@@ -17,6 +18,22 @@ impl Writer for Emitter {
 }
 
 impl Emitter {
+    /// Rules carry what they know through a broadcast unchanged. On blocks that may be a *line*, with a
+    /// number for each row, which can meet a field only as a field.
+    fn with_lines_widened(&mut self, op: &Op, args: &[Value]) -> Vec<Value> {
+        let field = args.iter().map(|&x| self.tables[x].clone()).find(|ty| ty.is_field);
+        let (Some(field), Op::Binary(_) | Op::Select) = (field, op) else { return args.to_vec() };
+        let frame = &field.shape[field.shape.len() - 2..];
+        let widen = |&x: &Value| match self.tables[x].clone() {
+            line if !line.is_field && line.shape.ends_with(&[frame[0], 1]) => {
+                let shape = [&line.shape[..line.shape.len() - 2], frame].concat();
+                self.expression(Op::Broadcast, vec![x], Type::field(line.dtype, &shape))
+            }
+            _ => x,
+        };
+        args.iter().map(widen).collect()
+    }
+
     pub fn shape(&self, x: Value) -> Shape {
         self.tables[x].to_shape()
     }

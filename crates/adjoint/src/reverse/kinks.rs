@@ -141,6 +141,8 @@ impl<'a> Reverser<'a> {
         }
         if let [x] = *zeros {
             let used = self.mask(y, Discards::All, kinks, MASK_DEPTH);
+            let used = used.into_iter().chain(self.asked_cells(y));
+            let used = used.reduce(|a, b| self.e.binary(And, a, b));
             self.meet_zero(x, y, &conditions, used);
             conditions.extend(self.varying_cells(x));
         }
@@ -160,6 +162,7 @@ impl<'a> Reverser<'a> {
         kinks: &mut Kinks<'a>,
     ) -> Value {
         tests.extend(self.mask(y, Discards::Selections, kinks, MASK_DEPTH));
+        tests.extend(self.counted_cells(y));
         tests.into_iter().reduce(|a, b| self.e.binary(And, a, b)).expect("there is a test")
     }
 
@@ -185,18 +188,22 @@ impl<'a> Reverser<'a> {
         if let Some(&known) = kinks.masks.get(&(value, by)) {
             return known;
         }
-        let mut mask = None;
+        let (mut mask, mut discards) = (None, false);
         for user in kinks.users(value) {
             let used = match user {
                 Some((inst, phase)) if !self.activity.inst(inst, phase) => continue,
                 Some((inst, _)) if depth > 0 => self.used_by(inst, value, by, kinks, depth - 1),
                 _ => None,
             };
+            discards |= used.is_some();
+            let share = user.and_then(|(inst, _)| self.share_of(inst, value));
+            let used = used.into_iter().chain(share).reduce(|a, b| self.e.binary(And, a, b));
             mask = used.map(|used| mask.map_or(used, |mask| self.e.binary(Or, mask, used)));
             if mask.is_none() {
                 break;
             }
         }
+        let mask = mask.filter(|_| discards);
         kinks.masks.insert((value, by), mask);
         mask
     }
@@ -236,7 +243,24 @@ impl<'a> Reverser<'a> {
             Op::Window { offset } => {
                 let mask = beyond(self)?;
                 let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));
+                let mask = self.leaving(mask, outs[0], value);
                 return Some(self.e.window(mask, super::recover::opposite(offset), &shape));
+            }
+            Op::Reshape => {
+                let mask = beyond(self)?;
+                let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));
+                return Some(self.e.shaped(Op::Reshape, mask, &shape));
+            }
+            // These put an edge's data on a block's frame, and copy the laps of a periodic axis.
+            Op::Spread { cells } | Op::Sample { cells } if args.len() == 1 => {
+                let (mask, cells) = (beyond(self)?, cells.clone());
+                let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));
+                let mask = self.leaving(mask, outs[0], value);
+                let is_spread = matches!(op, Op::Spread { .. });
+                let back = if is_spread { Op::Sample { cells } } else { Op::Spread { cells } };
+                let ones = self.e.cast(mask, DType::Float);
+                let counts = self.e.shaped(back, ones, &shape);
+                return Some(self.e.with_number(NotEqual, counts, 0.0));
             }
             Op::Slice(region) => {
                 let mask = beyond(self).unwrap_or(self.e.constant(DType::Bool, 1.0));
@@ -255,6 +279,7 @@ impl<'a> Reverser<'a> {
         if self.e.shape(outs[0]) == shape {
             return Some(used);
         }
+        let used = self.leaving(used, outs[0], value);
         let used = self.e.broadcast(used, &self.e.shape(outs[0]));
         Some(self.e.unbroadcast(Reduction::Max, used, &shape))
     }

@@ -5,6 +5,7 @@
 //! only the forward values that the rules used, and [`delay`] moves each to its first use.
 
 mod alarms;
+mod asked;
 mod control;
 mod cotangents;
 mod delay;
@@ -33,7 +34,7 @@ use crate::prune::prune;
 use control::Carried;
 use cotangents::Cotangents;
 use ebbtide_ir::{
-    Block, Context, Inst, Op, Phase, Reverse, Value, array_ops, message_ops, result_ops,
+    Asked, Block, Context, Inst, Op, Phase, Reverse, Value, array_ops, message_ops, result_ops,
 };
 use faint::{Lane, Slot};
 use infinities::Doubts;
@@ -51,6 +52,7 @@ pub struct RankReverser<'a> {
     doubts: Doubts,
     later: Vec<Later>,
     steady: Steady,
+    asked: Option<Asked>,
 }
 
 impl<'a> RankReverser<'a> {
@@ -61,7 +63,8 @@ impl<'a> RankReverser<'a> {
     ) -> Self {
         let (running, doubts, later) = Default::default();
         let steady = survey::steady(&rank.main, activity);
-        Self { activity, loose, running, doubts, later, steady }
+        let asked = rank.whole.as_ref().map(|it| it.asked(&rank.main, &rank.emitter.tables, false));
+        Self { activity, loose, running, doubts, later, steady, asked }
     }
 
     /// Ends the rank. A cotangent that no phase has taken would be missing from the gradient.
@@ -130,6 +133,7 @@ struct Reverser<'a> {
     doubts: &'a mut Doubts,
     later: &'a [Later],
     steady: &'a Steady,
+    asked: &'a mut Option<Asked>,
     phase: usize,
     state: &'a [Value],
     definitions: FxHashMap<Value, &'a Inst>,
@@ -167,6 +171,7 @@ impl<'a> Reverser<'a> {
             doubts: &mut rank.doubts,
             later: &rank.later,
             steady: &rank.steady,
+            asked: &mut rank.asked,
             phase,
             state: &body.params,
             definitions,

@@ -58,6 +58,10 @@ impl<'a> Masks<'a> {
         self.refreshes.get(&out).copied()
     }
 
+    pub fn is_sample(&self, x: Value) -> bool {
+        self.makers.get(&x).is_some_and(|inst| matches!(inst.op, Op::Sample { .. }))
+    }
+
     /// For a spread of a sample: the field, the cells that are read, and those that are written.
     pub fn transfer(&self, x: Value) -> Option<(Value, &'a [usize], &'a [usize])> {
         let Inst { op: Op::Spread { cells: to }, args, .. } = self.makers.get(&x)? else {

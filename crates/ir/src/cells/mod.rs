@@ -1,16 +1,23 @@
 //! Works out, from a whole-grid program alone, what holds in each cell of its values.
 //!
-//! `masks` finds the numbers that constants settle, and `right` the cells that a block gets right.
+//! `masks` finds the numbers that constants settle, `right` the cells that a block gets right, and
+//! `asked` those that the model has a use for.
 
+mod asked;
 mod masks;
 mod right;
 mod sets;
 
+pub use asked::Asked;
 pub use right::WrongCell;
+pub use sets::Set as CellSet;
 
 use crate::{Frame, Span, WholeGrid};
 use sets::{Plane, Set, Sets};
 use std::ops::Range;
+
+/// If the cells of a loop's state still change after so many turns, the worst is assumed.
+const MOST_TURNS: usize = 64;
 
 /// A frame's cells, and the arithmetic of sets of them.
 struct Cells {

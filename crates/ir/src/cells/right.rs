@@ -16,13 +16,10 @@
 
 use super::masks::Masks;
 use super::sets::{Plane, Set};
-use super::{Cells, across, plane};
+use super::{Cells, MOST_TURNS, across, plane};
 use crate::*;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
-
-/// A state that still loses cells after so many turns is taken to lose them all.
-const MOST_TURNS: usize = 64;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{line}: blocks would get this `{op}` wrong, by the cell at {cell:?}")]

@@ -44,13 +44,21 @@ pub fn run(
     options: Options,
     local: Local,
 ) -> Result<Outcome, String> {
-    let program = program.map_err(|e| e.to_string())?;
+    run_classes(&program.map_err(|e| e.to_string())?, data, options, local)
+}
+
+pub fn run_classes(
+    program: &impl ebbtide_ir::AsClasses,
+    data: &Arrays,
+    options: Options,
+    local: Local,
+) -> Result<Outcome, String> {
     let tensor = |(name, (ty, values)): (&String, &(Type, Arc<[f64]>))| {
         let tensor = Tensor { shape: ty.shape.to_vec(), elements: values.to_vec() };
         (name.as_str().into(), tensor.into())
     };
     let inputs = data.0.iter().map(tensor).collect();
-    ebbtide_runtime::run(&program, &inputs, &options, &local).map_err(|e| e.to_string())
+    ebbtide_runtime::run(program, &inputs, &options, &local).map_err(|e| e.to_string())
 }
 
 /// Options for the gradient with respect to `x`.

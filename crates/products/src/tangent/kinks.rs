@@ -51,6 +51,18 @@ impl Forward<'_> {
         self.note_side(inst);
     }
 
+    /// A block counts them only in the cells of `y` that the model asks for.
+    pub fn count_kinks(&mut self, y: Value, mut points: Value) {
+        if let Some(asked) = self.asked.as_mut().filter(|_| self.w.tables[y].is_field)
+            && let Some(cells) = asked.for_kinks(y)
+        {
+            let (marks, ty) = asked.marks(cells);
+            let marks = self.w.push(marks, &[], Some(&ty))[0];
+            points = self.w.binary(And, points, marks);
+        }
+        self.w.push(Op::CountKinks, &[points], None);
+    }
+
     /// Follows what a value is on the direction's side of a sign's step.
     fn note_side(&mut self, Inst { op, args, outs, .. }: &Inst) {
         let depth = args.iter().filter_map(|x| Some(self.sides.get(x)?.1)).max();
@@ -97,7 +109,7 @@ impl Forward<'_> {
     fn leader(&mut self, f: Binary, [a, b]: [Value; 2], y: Value) {
         let [da, db] = [a, b].map(|x| self.tangent_or_zeros(x));
         let (is_tied, differ) = (self.w.binary(Equal, a, b), self.w.binary(NotEqual, da, db));
-        self.w.push(Op::CountKinks, &[is_tied], None);
+        self.count_kinks(y, is_tied);
         let [low, high] = if f == Min { [da, db] } else { [db, da] };
         let a_leads = self.w.binary(Less, low, high);
         let is_broken = self.w.binary(And, is_tied, differ);
@@ -116,8 +128,9 @@ impl Forward<'_> {
         let winners = w.apply(Op::Reduce { kind: Reduction::Sum, axis }, &[ones]);
         let one = w.float(1.0);
         let is_tied = w.binary(Less, one, winners);
-        w.push(Op::CountKinks, &[is_tied], None);
+        self.count_kinks(y, is_tied);
 
+        let w = &mut self.w;
         let rates = w.select(wins, tangent, worst);
         let rate = w.apply(best.clone(), &[rates]);
         let is_slower = w.binary(NotEqual, tangent, rate);

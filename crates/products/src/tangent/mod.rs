@@ -64,6 +64,7 @@ pub fn tangent(
     for Reference { tolerance, .. } in job.program.reference.iter_mut() {
         tolerance.misfit = tolerance.gradient;
     }
+    let blocks = job.program.blocks.clone();
     for ranks in job.divisions() {
         let is_second = *purpose == Purpose::Hessian;
         let derivative = match purpose {
@@ -87,6 +88,10 @@ pub fn tangent(
             ranks.par_iter_mut().enumerate().map(|(rank, RankProgram { tables, main })| {
                 activity.widen(&mut tables.bounds);
                 let (tangents, sides, literals, solvers) = Default::default();
+                let asked = match &blocks {
+                    Blocks::Whole(whole) => Some(whole.asked(main, tables, true)),
+                    Blocks::NotAsked | Blocks::Obstacle(_) => None,
+                };
                 let w = Writer::new(tables);
                 *main = Forward {
                     w,
@@ -95,6 +100,7 @@ pub fn tangent(
                     purpose,
                     minds_kinks,
                     has_roots,
+                    asked,
                     roots: roots::singular(main),
                     tangents,
                     sides,
@@ -119,6 +125,8 @@ struct Forward<'a> {
     minds_kinks: bool,
     /// Whether any rank has a root that may be zero and move.
     has_roots: bool,
+    /// On blocks, where kinks count.
+    asked: Option<Asked>,
     /// Each has its value's shape. One that is absent is zero, or is of no use.
     tangents: FxHashMap<Value, Value>,
     /// What some values are just past a sign's step, each with how much further that is followed.

@@ -123,6 +123,13 @@ impl Forward<'_> {
             let is_cellwise = matches!(op, Op::Unary(_) | Op::Binary(_) | Op::Select);
             if op.is_pure() && !self.is_active(outs[0]) {
                 continue;
+            } else if let Some(&Some(cells)) = outs.first().and_then(|y| used.get(y))
+                && let Some(own) = self.moved_back(inst, cells)
+            {
+                let all =
+                    used.get(&args[0]).map_or(Some(own), |&x| Some(self.w.binary(Or, x?, own)));
+                used.insert(args[0], all);
+                continue;
             } else if !is_cellwise {
                 used.extend(inst.uses().map(|x| (x, None)));
                 continue;
@@ -152,7 +159,28 @@ impl Forward<'_> {
         }
     }
 
-    fn count_root(&mut self, Inst { op, args, .. }: &Inst, cells: Option<Value>) {
+    /// Follows marks back through the moves by which an edge's data come onto a block's frame, and by
+    /// which laps are copied.
+    fn moved_back(&mut self, Inst { op, args, outs, .. }: &Inst, cells: Value) -> Option<Value> {
+        let (asked, w) = (self.asked.as_mut()?, &mut self.w);
+        let back = match (op, &args[..]) {
+            (Op::Reshape, _) => Op::Reshape,
+            (Op::Spread { cells }, [_]) => Op::Sample { cells: cells.clone() },
+            (Op::Sample { cells }, [_]) => Op::Spread { cells: cells.clone() },
+            _ => return None,
+        };
+        let mut cells = w.broadcast(cells, &w.shape(outs[0]));
+        if w.tables[outs[0]].is_field {
+            let (marks, ty) = asked.marks(asked.of(outs[0]));
+            let marks = w.push(marks, &[], Some(&ty))[0];
+            cells = w.binary(And, cells, marks);
+        }
+        let ones = w.cast(cells, DType::Float);
+        let counts = w.push(back, &[ones], Some(&w.shape(args[0]).of(DType::Float)))[0];
+        Some(w.with_number(NotEqual, counts, 0.0))
+    }
+
+    fn count_root(&mut self, Inst { op, args, outs, .. }: &Inst, cells: Option<Value>) {
         let zeros = if *op == Op::Binary(Atan2) { &args[..] } else { &args[..1] };
         if !zeros.iter().any(|&x| self.is_active(x)) {
             return;
@@ -164,6 +192,6 @@ impl Forward<'_> {
             tests.extend([w.binary(Less, zero, args[1]), w.with_number(Less, args[1], 1.0)]);
         }
         let points = tests.into_iter().chain(cells).reduce(|a, b| w.binary(And, a, b));
-        w.push(Op::CountKinks, points.as_slice(), None);
+        self.count_kinks(outs[0], points.expect("a zero is tested"));
     }
 }

@@ -171,19 +171,16 @@ pub fn model(comm: &Comm, seed: u64) {
 
 #[test]
 fn random_mixtures_are_lifted_rightly() {
-    let is_lifted = |&seed: &u64| {
+    let is_lifted = |seed: u64| {
         let program = traced([1, 4][seed as usize % 2], &|comm| model(comm, seed));
         let Blocks::Whole(whole) = &program.blocks else { return false };
-        let check = || {
-            let expected = outcome(traced(1, &|comm| model(comm, seed))).unwrap();
-            assert_alike(&alone(&program, with_garbage(whole)).unwrap(), &expected, 1e-9);
-            assert_alike(&on_a_block(&program).unwrap(), &expected, 1e-9);
-        };
-        let verdict = std::panic::catch_unwind(std::panic::AssertUnwindSafe(check));
-        assert!(verdict.is_ok(), "seed {seed}");
+        let expected = outcome(traced(1, &|comm| model(comm, seed))).unwrap();
+        assert_alike(&alone(&program, with_garbage(whole)).unwrap(), &expected, 1e-9);
+        assert_alike(&on_a_block(&program).unwrap(), &expected, 1e-9);
         true
     };
     let seeds = seeds(40);
-    let lifted = (0..seeds).into_par_iter().filter(is_lifted).count() as u64;
+    let lifted =
+        (0..seeds).into_par_iter().filter(|&seed| naming(seed, || is_lifted(seed))).count() as u64;
     assert!(lifted > seeds * 2 / 3, "{lifted} of {seeds} were lifted");
 }

@@ -7,6 +7,7 @@ mod mixed;
 mod obstacles;
 mod operations;
 mod seams;
+mod singular;
 mod verifier;
 
 use crate::harness::*;
@@ -55,6 +56,12 @@ fn traced(ranks: usize, model: Model) -> Program {
 
 fn seeds(usual: u64) -> u64 {
     std::env::var("EBBTIDE_SEEDS").map_or(usual, |count| count.parse().unwrap())
+}
+
+/// Says which seed has failed.
+fn naming<T>(seed: u64, test: impl FnOnce() -> T) -> T {
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(test));
+    outcome.unwrap_or_else(|_| panic!("with seed {seed}"))
 }
 
 /// On plain ranks.
