@@ -40,7 +40,7 @@ class Handler(SimpleHTTPRequestHandler):
             "?C=N;O=D",
             "../",
             "/",
-            *(quote(x.name) + "/" * x.is_dir() for x in os.scandir(path)),
+            *(quote(x.name) + "/" * x.is_dir() for x in os.scandir(path) if x.name[0] != "."),
         ]
         self.send_response(200)
         self.send_header("Content-Type", "text/html")
@@ -87,6 +87,14 @@ def test_a_store_has_the_arrays_of_its_folder(site, path, name, how):
     assert_array_equal(opened[name][1], RAIN[1])
 
 
+def test_and_so_has_one_whose_headers_are_hidden(site):
+    (sea := xr.Dataset({"rain": (("a", "b"), RAIN)})).to_zarr("a.zarr", zarr_format=2)
+    assert eb.open(f"{site.url}/a.zarr").equals(sea)
+    site.failures["HEAD", "/a.zarr/rain/.zarray"] = 404
+    with pytest.raises(eb.InputError, match="no header beside it"):
+        eb.open(f"{site.url}/a.zarr")
+
+
 @pytest.mark.parametrize("file", ["c/1/0", "zarr.json"])
 @pytest.mark.parametrize(("status", "cause"), [(404, "did not give it"), (503, "503")])
 def test_a_listed_file_that_does_not_come_is_no_fill_value(site, file, status, cause):
@@ -128,3 +136,8 @@ def test_only_silence_ends_a_download(site, monkeypatch):
     site.pause = 60
     with pytest.raises(eb.InputError, match="silent for too long"):
         eb.open(f"{site.url}/rain")
+
+
+def test_a_tag_is_the_same_with_or_without_its_quotes():
+    quoted, bare, other = (servers._stamp({"size": 1, "ETag": x}) for x in ('"a"', "a", "b"))
+    assert quoted == bare != other

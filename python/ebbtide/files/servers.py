@@ -14,6 +14,8 @@ import fsspec
 
 #: What fsspec's file systems call the facts that change when an object is written.
 STAMPS = "ETag", "etag", "generation", "mtime", "created", "LastModified"
+#: The headers of Zarr 2. Apache and nginx serve such files, but do not list them.
+HIDDEN = ".zgroup", ".zarray", ".zattrs"
 REQUESTS_AT_ONCE = 16
 #: A transfer may take any time, so long as some of it comes within so many seconds.
 SILENCE = 300.0
@@ -46,6 +48,7 @@ class Server:
 
     def listing(self) -> dict[str, Stamp]:
         found = self._system.find(self._root, detail=True)
+        found = {path: x for path, x in found.items() if not path.endswith("/")}  # folders' marks
         # A listing may have a date in finer digits than a file's own answer has.
         undated = {path: x | {"LastModified": None} for path, x in found.items()}
         listed = {path.removeprefix(f"{self._root}/"): _stamp(x) for path, x in undated.items()}
@@ -81,7 +84,9 @@ class Server:
 
 
 def _stamp(facts: dict[str, Any]) -> Stamp:
-    return Stamp(facts.get("size"), next((str(facts[key]) for key in STAMPS if facts.get(key)), ""))
+    """rclone quotes a tag in a file's own answer, and not in a listing."""
+    marks = (str(facts.get(key) or "").strip('"') for key in STAMPS)
+    return Stamp(facts.get("size"), next(filter(None, marks), ""))
 
 
 class WebServer(Server):
@@ -143,7 +148,16 @@ class WebServer(Server):
         targets = {urljoin(base, x) for x in links.found if "?" not in x and "#" not in x}
         inside = unquote(base).rstrip("/") + "/"
         names = [x.removeprefix(inside) for x in map(unquote, targets) if x.startswith(inside)]
-        return sorted({folder + x for x in names if x and "/" not in x[:-1]})
+        names = [x for x in names if x and "/" not in x[:-1]]
+        if folder.count("/") < 2 and {"zarr.json", *HIDDEN}.isdisjoint(names):
+            names += self._hidden_in(folder)
+        return sorted({folder + x for x in names})
+
+    def _hidden_in(self, folder: str) -> list[str]:
+        found = [name for name in HIDDEN if self.stamp(folder + name)]
+        if found == [".zattrs"]:
+            raise OSError(f"the server gives `{folder}.zattrs`, but no header beside it")
+        return found
 
     def _facts(self, key: str) -> tuple[Stamp, bool]:
         """Its stamp, and whether its date is the present second. If the server gives neither a tag
