@@ -1,6 +1,7 @@
 """`eb.open` reads times as their files state, joins every record once, and leaves arrays unread."""
 
 import gc
+import os
 import pickle
 import subprocess
 import sys
@@ -15,9 +16,10 @@ from numpy.testing import assert_array_equal
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 import ebbtide as eb
-from ebbtide.files import Dataset, streams, unloaded
+from ebbtide.files import Dataset, apart, netcdf, streams, unloaded
 from ebbtide.files.locking import in_library
 from ebbtide.files.versions import open_handles
+from ebbtide.files.writing import save_arrays
 from ebbtide.gauges import command
 
 WHOLE = xr.Dataset(
@@ -54,16 +56,15 @@ def files(tmp_path):
 @pytest.fixture
 def rain_read(monkeypatch):
     """How many elements of the rain each read of a file has had."""
-    from xarray.backends.netCDF4_ import NetCDF4ArrayWrapper as Stored
+    counts, look_into = [], netcdf.look_into
 
-    counts, read = [], Stored._getitem
-
-    def counted(self, key):
-        found = read(self, key)
-        counts.extend([np.size(found)] * (self.variable_name == "rain"))
+    def counted(path, look, *arguments):
+        found = look_into(path, look, *arguments)
+        if look is netcdf._part and arguments[0] == "rain":
+            counts.append(np.size(found))
         return found
 
-    monkeypatch.setattr(Stored, "_getitem", counted)
+    monkeypatch.setattr(netcdf, "look_into", counted)
     return counts
 
 
@@ -392,3 +393,54 @@ def test_a_file_is_known_by_its_contents(tmp_path, name):
     (sea := xr.Dataset({"k": ("n", [1.0, 2])})).to_netcdf(tmp_path / name, engine="netcdf4")
     sea.to_zarr(tmp_path / "store.nc", consolidated=False)
     assert eb.open(tmp_path / name).equals(sea) and eb.open(tmp_path / "store.nc").equals(sea)
+
+
+def two_months(tmp_path, add, lats=("f8", "f8"), lons=(0, 0)):
+    for month, kind in enumerate(lats):
+        with netCDF4.Dataset(tmp_path / f"{month}.nc", "w") as file:
+            axes = {"time": [month * 2, month * 2 + 1], "lat": [0.1, 0.2], "lon": [350.1, 350.2]}
+            for axis, cells in axes.items():
+                file.createDimension(axis, 2)
+                turn = lons[month] * (axis == "lon")
+                file.createVariable(axis, "f8" if axis == "time" else kind, axis)[:] = np.add(
+                    cells, turn
+                )
+            file.createVariable("rain", "f4", (*axes,))[:] = month + 1
+            add(file, month)
+    return eb.open([tmp_path / f"{month}.nc" for month in (0, 1)])
+
+
+def test_a_grid_mapping_need_have_no_value(tmp_path):
+    joined = two_months(tmp_path, lambda file, _: file.createVariable("crs", "i4")).load()
+    assert joined.rain.sum() == 24 and np.isnan(joined.crs)
+
+
+@pytest.mark.parametrize(
+    ("add", "cause"),
+    [
+        (lambda file, _: file.createVariable("spare", "i4", "lat"), "never written"),
+        (lambda file, n: file.createVariable("spare", "i4").assignValue(n), "differs between"),
+    ],
+)
+def test_an_array_refuses_only_whoever_reads_it(tmp_path, add, cause):
+    joined = two_months(tmp_path, add)
+    assert Dataset(joined)["rain"].sum() == 24
+    with pytest.raises(eb.InputError, match=cause):
+        Dataset(joined)["spare"]
+
+
+@pytest.mark.parametrize("how", [{"lats": ("f4", "f8")}, {"lons": (0, -360)}])
+def test_files_are_on_one_grid_in_any_precision_and_round_the_globe(tmp_path, how):
+    joined = two_months(tmp_path, lambda *_: None, **how)
+    assert joined.rain.shape == (4, 2, 2) and joined.lat.values.tolist() == [0.1, 0.2]
+
+
+def test_the_users_netcdf_library_is_left_alone_while_there_are_threads(tmp_path, monkeypatch):
+    sea = xr.Dataset({"k": ("n", [1.0, 2]), "name": ("n", ["a", "bc"]), "one": "x"}, {"n": [3, 4]})
+    monkeypatch.setattr(netCDF4, "Dataset", None)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(save_arrays, sea, tmp_path / "sea.nc").result()
+        assert eb.open(tmp_path / "sea.nc").equals(sea)
+        apart._helpers[os.getpid()].kill()
+        apart._helpers[os.getpid()].wait()
+        assert eb.open(tmp_path / "sea.nc").equals(sea)

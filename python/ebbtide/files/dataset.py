@@ -91,17 +91,16 @@ class Dataset:
         self.path: str | None = None
         self._version: Version | None = None
         self.source: Mapping[Any, Any]
-        self.let_go: Callable[[], None]
         if isinstance(source, Mapping):
-            self.source, self.let_go = steadied(source), lambda: None
+            self.source = steadied(source)
         elif is_url(source):
             self.path = os.fspath(source)
-            self._version, (self.source, self.let_go) = open_url(self.path)
+            self._version, self.source = open_url(self.path)
         else:
             self.path = str(Path(source).absolute())
             with in_library:
                 self._version = Version(Path(self.path))
-            self.source, self.let_go = open_arrays(Path(source))
+            self.source = open_arrays(Path(source))
         #: The same file, if it has been saved again.
         self._anew: Dataset | None = None
         self._valid_range: Any = source.valid_range if isinstance(source, File) else {}
@@ -265,8 +264,6 @@ class Dataset:
             except Exception as error:
                 start = f"the input `{name}` cannot be read: "  # One from `eb.open` has said so.
                 raise InputError(start + str(error).removeprefix(start)) from error
-            finally:
-                self.let_go()
 
     def as_given(self, name: str) -> NDArray[Any]:
         """An input that need not hold numbers, such as dates or the names of stations."""

@@ -1,14 +1,17 @@
 """Several opened files as one dataset, with every record once, and the arrays still unread."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
+from ebbtide.files.grids import same_cells
 from ebbtide.files.ranges import parts_of
+from ebbtide.files.roles import wraps
 from ebbtide.files.seams import gaps
 from ebbtide.files.sources import JOINED, sources_of
 from ebbtide.files.units import same_units
@@ -23,13 +26,16 @@ def joined(files: Sequence[Any], allow_gaps: bool) -> Any:
     """Files with the same arrays are put end to end. Those with others are put side by side."""
     import xarray
 
+    files = _on_known_cells(files)
     groups: dict[frozenset[Any], list[Any]] = {}
     for file in files:
         groups.setdefault(frozenset(file.data_vars), []).append(file)
     try:
         _match_meanings(files)
         each = [_combined(groups[key], allow_gaps) for key in sorted(groups, key=sorted)]
-        whole = xarray.merge(each, **STRICTLY)
+        shared = [k for x in each for k in x.data_vars if sum(k in z for z in each) > 1]
+        each, doubted = _set_aside(each, shared)
+        whole = xarray.merge(each, **STRICTLY).assign(doubted)
     except (TypeError, ValueError) as error:
         raise InputError(
             f"these files cannot be joined by their coordinates: {error}. Open each with "
@@ -39,6 +45,60 @@ def joined(files: Sequence[Any], allow_gaps: bool) -> Any:
     for holder in whole, *whole.variables.values():
         holder.encoding = holder.encoding | {JOINED: sources}
     return whole
+
+
+def _on_known_cells(files: Sequence[Any]) -> list[Any]:
+    """Coordinates that differ only in their precision, or by whole turns of the globe, become the
+    finest of them."""
+    known: dict[Any, list[Any]] = {}
+    every = [(k, c) for x in files for k, c in x.coords.variables.items() if c.dtype.kind == "f"]
+    changed = {}
+    for name, ours in sorted(every, key=lambda pair: -pair[1].dtype.itemsize):
+        # Each file's own times must not be held against those of all the others.
+        values, is_round = ours.values, wraps(str(name), ours)
+        first = np.float32(values.flat[0]) if values.size and not is_round else None
+        alike = known.setdefault((name, ours.dims, ours.shape, first), [])
+        for theirs in alike:
+            is_rounded = np.array_equal(theirs.values.astype(ours.dtype), values, equal_nan=True)
+            if is_rounded or (
+                is_round and same_cells(values.ravel(), theirs.values.ravel(), wraps=True)
+            ):
+                changed[id(ours)] = theirs
+                break
+        else:
+            alike.append(ours)
+    return [
+        x.assign_coords(
+            {k: changed[id(c)] for k, c in x.coords.variables.items() if id(c) in changed}
+        )
+        for x in files
+    ]
+
+
+def _set_aside(parts: list[Any], names: Iterable[Any]) -> tuple[list[Any], dict[Any, Any]]:
+    """Of some arrays that must be the same in all parts, those that refuse only whoever reads them:
+    any that cannot be read, and a lone value or a text that differs. Maps that differ show that the
+    files do not belong together."""
+    import xarray
+
+    from ebbtide.files.lazy import lazily
+
+    doubted = {}
+    for name in dict.fromkeys(names):
+        first, *others = (x.variables[name] for x in parts if name in x.variables)
+        try:
+            if all([*map(first.equals, others)]) or (first.ndim and first.dtype.kind in "fiub"):
+                continue
+            why = f"`{name}` differs between the files that were joined: open one of them for it"
+        except InputError as error:
+            why = str(error)
+        data = lazily(first.shape, first.dtype, partial(_refuse, why))
+        doubted[name] = xarray.Variable(first.dims, data, first.attrs)
+    return [x.drop_vars(doubted, errors="ignore") for x in parts], doubted
+
+
+def _refuse(why: str, _: Any) -> None:
+    raise InputError(why)
 
 
 def _match_meanings(files: Sequence[Any]) -> None:
@@ -126,6 +186,8 @@ def _end_to_end(parts: list[Any], dim: str) -> Any:
 
     from ebbtide.files.lazy import lazily
 
+    names = [*parts[0].data_vars]
+    parts, doubted = _set_aside(parts, (name for name in names if dim not in parts[0][name].dims))
     parts = _without_repeats(parts, dim)
     arrays = parts[0].data_vars.items()
     large = [name for name, x in arrays if dim in x.dims and x.dtype.kind in "fiub"]
@@ -141,7 +203,7 @@ def _end_to_end(parts: list[Any], dim: str) -> Any:
         headers = [xarray.Dataset(attrs=x.attrs) for x in pieces]
         attrs = xarray.merge(headers, **STRICTLY).attrs
         whole[name] = xarray.Variable(first.dims, data, attrs, first.encoding)
-    return whole[[*parts[0].data_vars, *whole.coords]]
+    return whole.assign(doubted)[[*names, *whole.coords]]
 
 
 def _without_repeats(parts: list[Any], dim: str) -> list[Any]:

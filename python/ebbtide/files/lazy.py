@@ -56,10 +56,15 @@ class _Local(indexing.CopyOnWriteArray):
         return uuid.uuid4().hex
 
 
+def unread(shape: tuple[int, ...], dtype: Any, read: Callable[..., Any]) -> Any:
+    """It is read anew each time."""
+    return layers.LazilyIndexedArray(_Unread(shape, dtype, read))
+
+
 def lazily(
     shape: tuple[int, ...], dtype: Any, read: Callable[..., Any], *, is_local: bool = False
 ) -> Any:
     """As in a dataset that xarray opens, it is kept once it is read, and may then be changed.
     `read` is pickled with it, unless that `is_local`."""
-    unread = layers.LazilyIndexedArray(_Unread(shape, dtype, read))
-    return _Local(unread) if is_local else layers.MemoryCachedArray(layers.CopyOnWriteArray(unread))
+    array = unread(shape, dtype, read)
+    return _Local(array) if is_local else layers.MemoryCachedArray(layers.CopyOnWriteArray(array))

@@ -1,6 +1,7 @@
 """Files as xarray datasets whose numbers are those that a model would see."""
 
 import os
+from contextlib import suppress
 from functools import lru_cache
 from typing import TYPE_CHECKING, Any
 
@@ -45,7 +46,7 @@ def _opened(file: File) -> Any:
     dataset = Dataset(file)
     if is_npz(dataset.source):
         raise InputError(f"{dataset.path} names no axes: open it with `np.load`")
-    variables = {k: _unread(dataset, k, _widest(x)) for k, x in dataset.variables.items()}
+    variables = {name: _unread(dataset, name, _widest(dataset, name)) for name in dataset.names}
     times = {}
     for name, x in variables.items():
         try:
@@ -99,8 +100,13 @@ def _like(dataset: Dataset, variables: dict[str, Any]) -> Any:
     return made
 
 
-def _widest(stored: Any) -> np.dtype[Any]:
-    """An unread array's type cannot depend on its values."""
+def _widest(dataset: Dataset, name: str) -> np.dtype[Any]:
+    """An unread array's type cannot depend on its values. But a lone integer is soon read, and one
+    that only bears attributes, as CF's grid mapping does, is seldom written."""
+    stored = dataset.variables[name]
+    with suppress(InputError):
+        if stored.dtype.kind in "iu" and not stored.ndim and dataset.part(name).dtype.kind == "f":
+            return np.dtype(float)
     changes = PACKING if stored.dtype.kind == "f" else APPLIED
     is_kept = stored.dtype.kind not in "fiu" or stored.attrs.keys().isdisjoint(changes)
     return stored.dtype if is_kept else np.dtype(float)

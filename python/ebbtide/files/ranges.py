@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 
 from ebbtide.files.locking import in_library
+from ebbtide.files.netcdf import netcdf_store
 from ebbtide.files.values import AS_NUMBERS, FILLS, LIMITS, PACKING, decoded
-from ebbtide.files.versions import netcdf_store
 
 CELLS_AT_ONCE = 2**22
 

@@ -1,21 +1,21 @@
 """Opening users' files, and finding the arrays in them."""
 
 import os
-from collections.abc import Callable, Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, cast
 
 import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files.clocks import clock_of, timed_as
 from ebbtide.files.grids import same_cells, within_a_cell
-from ebbtide.files.locking import in_library
-from ebbtide.files.roles import is_geographic, may_be_degrees
+from ebbtide.files.netcdf import netcdf_store
+from ebbtide.files.roles import is_geographic, may_be_degrees, wraps
 from ebbtide.files.units import differ_in_scale
 from ebbtide.files.values import AS_NUMBERS, UNCLEAR_FILL, is_a_mark
-from ebbtide.files.versions import ZIP, begins_with, netcdf_store
+from ebbtide.files.versions import ZIP, begins_with
 
 FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
 # Values are decoded when they are read, in the same way as those of a dataset in memory.
@@ -52,28 +52,21 @@ def format_of(path: Path) -> str:
     return FORMATS[path.suffix.lower()]
 
 
-@in_library
-def open_arrays(path: Path) -> tuple[Mapping[Any, Any], Callable[[], None]]:
-    """A file's arrays, unread, and a function that lets go of it until one of them is read. A
-    NetCDF file cannot be written again while it is open."""
+def open_arrays(path: Path) -> Mapping[Any, Any]:
+    """A file's arrays, unread."""
     if not path.exists():
         raise InputError(f"{path} does not exist")
     try:
         if begins_with(path, ZIP):
-            return np.load(path), lambda: None
+            return cast(Mapping[Any, Any], np.load(path))
         import xarray
 
         if path.is_dir():
             # xarray would take out a `..` by its letters, which is wrong after a link.
-            return open_zarr(path.resolve()), lambda: None
+            return cast(Mapping[Any, Any], open_zarr(path.resolve()))
         store = netcdf_store(path)
-        try:
-            if store.ds.disk_format == "NETCDF3" and not _is_whole(path, store.ds):
-                raise ValueError("it is shorter than its header says. Was it copied whole?")
-            _check_groups(store.ds.variables, store.ds.groups)
-            return xarray.open_dataset(store, **AS_STORED), store.close
-        finally:
-            store.close()
+        _check_groups(store.get_variables(), store.groups)
+        return xarray.open_dataset(store, **AS_STORED)
     except Exception as error:
         raise InputError(f"{path} cannot be read: {error}") from error
 
@@ -84,28 +77,6 @@ def _check_groups(arrays: Mapping[str, Any], groups: Iterable[str]) -> None:
             f"all its arrays are in the groups `{'`, `'.join(names)}`, which are not read: give "
             f"`xarray.open_dataset(path, group={names[0]!r})`, or save that as a file"
         )
-
-
-def _is_whole(path: Path, file: Any) -> bool:
-    """NetCDF reads zeros past the end of a classic file, but not of an image of it in memory."""
-    import netCDF4
-
-    def last_values(dataset: Any) -> list[bytes]:
-        dataset.set_auto_maskandscale(False)
-        dataset.set_auto_chartostring(False)
-        filled = [x for x in dataset.variables.values() if 0 not in x.shape]
-        return [np.asarray(x[(-1,) * x.ndim]).tobytes() for x in filled]
-
-    if not file.variables:  # A header that ends early lists none.
-        return False
-    image: Any = np.memmap(path, mode="r")
-    if image.size < 2**24:  # It reads ahead of the header, which may be most of a small file.
-        image = image.tobytes() + b"\1" * 2**16
-    try:
-        with netCDF4.Dataset("image", memory=image) as copy:
-            return last_values(copy) == last_values(file)
-    except (OSError, RuntimeError, ValueError):
-        return False
 
 
 def open_zarr(place: Any) -> Any:
@@ -201,9 +172,10 @@ def gathered(arrays: Mapping[Any, Any], turns: Turns | None = None) -> dict[str,
                     "them with their times decoded"
                 )
             _check_meanings(name, other, dim, x[dim].attrs, clocks[dim].attrs)
-            if not same_cells(x[dim].values, expected):
+            is_round = wraps(str(dim), x[dim])
+            if not same_cells(x[dim].values, expected, wraps=is_round):
                 x, turned = x.isel({dim: slice(None, None, -1)}), turned ^ {dim}
-            if not same_cells(x[dim].values, expected):
+            if not same_cells(x[dim].values, expected, wraps=is_round):
                 raise InputError(
                     f"the inputs `{name}` and `{other}` differ in their coordinate `{dim}`: put "
                     f"them on one grid, as `{name}.interp_like({other})` does, or rename the axis"
@@ -287,8 +259,8 @@ def _are_alike(ours: Any, theirs: Any, role: str | None) -> bool:
     if ours.variable.equals(theirs.variable):
         return True
     steps = np.diff(theirs.values) if role and theirs.ndim == 1 else np.zeros(0)
-    wraps = role == "x" and may_be_degrees(theirs)
-    steps = (steps + 180) % 360 - 180 if wraps else steps
+    is_round = role == "x" and may_be_degrees(theirs)
+    steps = (steps + 180) % 360 - 180 if is_round else steps
     if role and ((steps > 0).all() or (steps < 0).all()):
-        return within_a_cell(ours.values, theirs.values, wraps=wraps)
-    return same_cells(ours.values.ravel(), theirs.values.ravel())
+        return within_a_cell(ours.values, theirs.values, wraps=is_round)
+    return same_cells(ours.values.ravel(), theirs.values.ravel(), wraps=is_round)

@@ -7,11 +7,11 @@ import re
 import shutil
 import tempfile
 import weakref
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 
 from ebbtide.errors import InputError
 from ebbtide.files.reading import open_arrays, open_zarr
@@ -20,7 +20,7 @@ from ebbtide.files.versions import ZARR_HEADERS, Version
 if TYPE_CHECKING:
     from ebbtide.files.servers import Server
 
-Opened = tuple[Mapping[Any, Any], Callable[[], None]]
+Opened = Mapping[Any, Any]
 
 
 def open_url(url: str) -> tuple[Version, Opened]:
@@ -73,10 +73,9 @@ class _Copy(_Remote):
 
     def open(self) -> Opened:
         try:
-            arrays, let_go = open_arrays(self._copy)
+            return open_arrays(self._copy)
         except InputError as error:
             raise InputError(str(error).replace(str(self._copy), str(self._path))) from error
-        return arrays, let_go
 
 
 class _Store(_Remote):
@@ -95,7 +94,7 @@ class _Store(_Remote):
         self._store = ListedStore(listed.keys(), self._read)
 
     def open(self) -> Opened:
-        return open_zarr(self._store), lambda: None
+        return cast(Opened, open_zarr(self._store))
 
     def require_unchanged(self, name: str, at: tuple[Any, ...] | None = None) -> None:
         from ebbtide.files.servers import REQUESTS_AT_ONCE

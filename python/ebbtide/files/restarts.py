@@ -81,7 +81,6 @@ def _forms(earlier: Dataset, name: str) -> Iterator[str]:
         yield _whole(x)
         for part in parts_of(x) if x.ndim > 1 else ():
             yield from (checksum([record]) for record in np.asarray(part))
-    earlier.let_go()
 
 
 def _whole(array: Any) -> str:

@@ -13,12 +13,13 @@ import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files.locking import in_library
+from ebbtide.files.netcdf import look_into
 from ebbtide.files.openings import watching
 from ebbtide.files.reading import format_of, variables_of
 from ebbtide.files.restarts import check_unread
 from ebbtide.files.sources import overlap
 from ebbtide.files.units import seconds_in, split_origin
-from ebbtide.files.versions import flush_writers, open_netcdf
+from ebbtide.files.versions import flush_writers
 from ebbtide.files.writing import save_arrays, write_whole
 
 #: The attribute that lists, as JSON, the arrays and attributes that a file was written with.
@@ -164,9 +165,12 @@ def _contents(path: Path) -> tuple[dict[str, str], dict[str, str] | None]:
             attrs = {"": group.attrs} | {name: x.attrs for name, x in group.arrays()}
         else:
             flush_writers(path)
-            with open_netcdf(path) as file:
-                parts = {*file.variables, *file.groups}
-                attrs = {name: x.__dict__ for name, x in {"": file, **file.variables}.items()}
+            parts, attrs = look_into(path, _listed)
         listed = dict(json.loads(attrs[""][CONTENTS])) if CONTENTS in attrs[""] else None
         return dict.fromkeys(parts, "") | _notes(attrs), listed
     return {}, None
+
+
+def _listed(file: Any) -> tuple[set[str], dict[str, Any]]:
+    attrs = {name: x.__dict__ for name, x in {"": file, **file.variables}.items()}
+    return {*file.variables, *file.groups}, attrs

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ebbtide.files.apart import apart
 from ebbtide.files.labels import Label
 from ebbtide.files.locking import in_library
 
@@ -105,12 +106,11 @@ def save_in_parts(dataset: Any, path: Path, kind: str) -> None:
         # Version 3 warns either its writer or its readers about consolidated metadata.
         small.to_zarr(path, zarr_format=2, consolidated=not large)
     else:
-        _save_netcdf(small, path)
+        apart(_save_netcdf, small, path.absolute())
     if large:
         (_add_to_zarr if kind == "zarr" else _add_to_netcdf)(large, path)
 
 
-@in_library
 def _save_netcdf(dataset: Any, path: Path) -> None:
     """`to_netcdf` takes xarray's lock for the values, and writes the header with none."""
     import xarray
@@ -120,21 +120,26 @@ def _save_netcdf(dataset: Any, path: Path) -> None:
         dataset.dump_to_store(store)
 
 
-@in_library
 def _add_to_netcdf(arrays: dict[str, Any], path: Path) -> None:
+    for name, x in arrays.items():
+        header = dict(x.sizes), x.dtype, _attributes(x)
+        for rows in _rows(x):
+            apart(_add_rows, path.absolute(), name, header, rows, x.variable[rows].values)
+
+
+def _add_rows(path: Path, name: str, header: tuple[Any, ...], rows: slice, values: Any) -> None:
     import netCDF4
 
+    sizes, dtype, attrs = header
     with netCDF4.Dataset(path, "a") as file:
         file.set_fill_off()
-        for name, x in arrays.items():
-            for dim in [dim for dim in x.dims if dim not in file.dimensions]:
-                file.createDimension(dim, x.sizes[dim])
-            attrs = _attributes(x)
-            stored = file.createVariable(name, x.dtype, x.dims, fill_value=attrs.pop("_FillValue"))
-            stored.setncatts(attrs)
-            stored.set_auto_maskandscale(False)
-            for rows in _rows(x):
-                stored[rows] = x.variable[rows].values
+        if name not in file.variables:
+            for dim in [dim for dim in sizes if dim not in file.dimensions]:
+                file.createDimension(dim, sizes[dim])
+            made = file.createVariable(name, dtype, (*sizes,), fill_value=attrs["_FillValue"])
+            made.setncatts({key: x for key, x in attrs.items() if key != "_FillValue"})
+        file.set_auto_maskandscale(False)
+        file.variables[name][rows] = values
 
 
 def _add_to_zarr(arrays: dict[str, Any], path: Path) -> None:

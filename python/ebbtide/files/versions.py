@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.errors import InputError
-from ebbtide.files.locking import NETCDF, in_library, library
+from ebbtide.files.locking import NETCDF, library
 
 HDF5, ZIP = b"\x89HDF", b"PK"
 ZARR_HEADERS = "zarr.json", ".zarray", ".zattrs"
@@ -173,34 +173,13 @@ def _stamp(file: str | Path) -> tuple[int, ...]:
     return ()
 
 
-def netcdf_store(path: str | Path) -> Any:
-    """For `xarray.open_dataset`. Once closed, it opens its file again when that is needed."""
-    import xarray
-
-    backends: Any = xarray.backends
-    how = {"mode": "r", "lock": in_library}
-    manager = backends.CachingFileManager(open_netcdf, str(Path(path).absolute()), **how)
-    return backends.NetCDF4DataStore(manager, **how)
-
-
-def open_netcdf(path: str | Path, mode: Any = "r") -> Any:
-    """HDF5 has one cache for all handles of a file. A user's may be older than its contents, and
-    closing ours leaves their strings dangling. An image in memory shares nothing."""
-    import netCDF4
-
-    if _descriptors(path) and begins_with(path, HDF5):
-        image: Any = np.memmap(path, mode="r")
-        return netCDF4.Dataset(path, mode, memory=image)
-    return netCDF4.Dataset(path, mode)
-
-
 def begins_with(path: str | Path, signature: bytes) -> bool:
     with suppress(OSError), open(path, "rb") as file:
         return file.read(len(signature)) == signature
     return False
 
 
-def _descriptors(path: str | Path) -> list[bool]:
+def descriptors(path: str | Path) -> list[bool]:
     """For each that this process has of a file, whether a library in C writes through it. Python's
     own, such as a temporary file's, are not inherited."""
     file, found = os.stat(path), []
@@ -221,7 +200,7 @@ def flush_writers(path: Path) -> None:
         if mode.value & NC_DISKLESS and name.exists() and name.samefile(path):
             raise InputError(f"{path} is being written in memory (`diskless`): close it first")
     flushed = [number for number, _ in writers if library().nc_sync(number) == 0]
-    if not flushed and any(_descriptors(path)):
+    if not flushed and any(descriptors(path)):
         raise InputError(f"{path} is open for writing, and may not be up to date: close it first")
 
 
