@@ -640,3 +640,22 @@ def test_and_so_is_one_on_an_axis_as_long_as_the_points():
         read(cast().assign(POSITION_QC=("POSITION", [4, 1, 1])), "observed_salt", good=[1])
     beside = cast().assign(volts=("m", [1.0, 2, 3]), volts_qc=("m", [4, 1, 1]))
     assert read(beside, "observed_salt") == SALT
+
+
+@pytest.mark.parametrize(
+    "more", [{"depth_unit": "ft"}, {"lat_minutes": 30.0}, {"Longitude_sec": 5}, {"lat_dir": "S"}]
+)
+def test_a_part_of_a_place_in_a_column_of_its_own_is_not_passed_over(more):
+    points = table(depth=DOWN).assign(depth_units="metres", lat_source="GPS", lon_dir="E")
+    assert read(points, "depth") == [*DOWN]
+    with pytest.raises(eb.InputError, match="may hold a part of the points'"):
+        read(points.assign(**more), "depth")
+
+
+def test_a_gauges_flag_with_an_unknown_subject_is_asked_about_too():
+    rows = pandas.DataFrame({"time (s)": [0, 60, 120], "level": DOWN / 10, "salinity": SALT})
+    with pytest.raises(eb.InputError, match="unclear what the column `PSAL_QC` is the flag of"):
+        eb.read_gauges(rows.assign(PSAL_QC=[1, 4, 1]), good=[1])
+    for name, count in ("salt_qc", 3), ("flag", 2):
+        found = eb.read_gauges(rows.assign(PSAL_QC=[1, 4, 1]), good=[1], columns={"PSAL_QC": name})
+        assert (found.eta.count(), found.salt.count()) == (count, 2)

@@ -210,14 +210,18 @@ class Columns:
             if heading.role in (None, "station") and heading not in read and not is_chosen:
                 check_one_station(heading, self._cells[at], stations)
 
-    def subject_of(self, companion: Heading) -> Heading | None:
-        """The column that a flag or a standard error names. Of several with one heading, each is
-        about the column that it follows."""
-        others = [
+    def quantities(self) -> list[Heading]:
+        """The columns of measurements, whether or not they are read."""
+        return [
             h
             for at, h in enumerate(self.headings)
             if h.role not in COMPANIONS and _is_quantity(h, self._cells[at])
         ]
+
+    def subject_of(self, companion: Heading) -> Heading | None:
+        """The column that a flag or a standard error names. Of several with one heading, each is
+        about the column that it follows."""
+        others = self.quantities()
         subject = f"_{companion.subject}_"
         role = Heading.of(companion.subject).role
         named = [h for h in others if f"_{h.name}_" in subject or (role and h.role == role)]

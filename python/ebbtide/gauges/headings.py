@@ -146,7 +146,7 @@ def renamed(headings: list[Heading], columns: Mapping[str, str] | Sequence[str])
 
 def _named(old: Heading, new: Heading) -> Heading:
     if old.role == "flag" and new.role in (None, "flag"):
-        return old._replace(subject=new.subject, is_chosen=True) if new.subject else old
+        return old._replace(subject=new.subject or old.subject, is_chosen=True) if new.role else old
     text = f"{old.text} {new.text}" if new.unit else old.text or new.text
     name = old.name if new.role and old.name else new.name
     return new._replace(text=text, name=name, unit=new.unit or old.unit, is_chosen=True)

@@ -1,7 +1,7 @@
 """From a table's columns to one row for each reading, in metres and UTC."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.columns import INSTRUMENTS, Column, Columns, columns_of
+from ebbtide.gauges.columns import EITHER, INSTRUMENTS, Column, Columns, columns_of
 from ebbtide.gauges.doubts import Doubt, doubts_of_the_vertical
 from ebbtide.gauges.flags import passes
 from ebbtide.gauges.gaps import (
@@ -212,10 +212,23 @@ def _sound_values(
     values = without_marks(series.cells, values, stations, ())
     flags = _companions(series, [], columns, "flag") + _companions(series, [], columns, "remark")
     for heading, cells in flags:
+        _require_subject(heading, columns, options.get("good"))
         kept = passes(heading, cells[values.notna()], columns.stated.legend, options.get("good"))
         values = values.where(kept.reindex(values.index, fill_value=False))
     check_nulls(values, columns.stated, missing)
     return without_marks(series.cells, values, stations, missing)
+
+
+def _require_subject(flag: Heading, columns: Columns, good: Any) -> None:
+    """Beside several quantities, `PSAL_QC` may be about `salinity` alone."""
+    is_chosen = isinstance(good, Mapping) and slug(flag.text) in map(slug, good)
+    is_settled = flag.role != "flag" or flag.verdict or flag.is_chosen or is_chosen
+    is_of_all = flag.subject in ("", EITHER) or says(f"^({INSTRUMENTS})$", flag.subject)
+    if not (is_settled or is_of_all or columns.subject_of(flag)) and columns.quantities()[1:]:
+        raise InputError(
+            f"it is unclear what the column `{flag.text}` is the flag of: with `columns`, name it "
+            "after its column, as `salt_qc`, or `flag` if it is about whole rows, or `ignore`"
+        )
 
 
 def _companions(series: Series, among: list[Series], columns: Columns, role: str) -> list[Column]:

@@ -1,5 +1,6 @@
 """A dataset of observations, as lists with one entry for each point."""
 
+import re
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -12,9 +13,10 @@ from ebbtide.files import Dataset
 from ebbtide.files.hemispheres import ADVICE, counts_backwards
 from ebbtide.files.roles import matches
 from ebbtide.files.units import METRES, same_units
+from ebbtide.gauges.headings import Heading
 from ebbtide.observations import depths, flags, times
 from ebbtide.observations.marks import without_marks, without_stated
-from ebbtide.observations.variables import Variable, errors_of, with_role
+from ebbtide.observations.variables import ROLES, Variable, errors_of, with_role
 
 Lists = dict[str, NDArray[np.float64]]
 
@@ -117,6 +119,9 @@ class _Places:
         times.check_stands_alone(time, others)
         offsets, vertical = times.offsets_among(others), depths.vertical(others, depth)
         self.variables = [time, y, x, *offsets, *filter(None, [vertical])]
+        for place, role in (y, ROLES["lat"]), (x, ROLES["lon"]), (vertical, "depth"):
+            for other in others if place else ():
+                _check_is_no_part(other, place, role)
         self.units = {y.units.lower(), x.units.lower()} - {""}
         self.may_lack_depths = not vertical and depth is None
 
@@ -131,6 +136,27 @@ class _Places:
         if vertical:
             latitudes = self.arrays["y"] if self.is_geographic else None
             self.arrays["depth"] = depths.metres_down(vertical, latitudes, missing)
+
+
+def _check_is_no_part(other: Variable, place: Any, names: str) -> None:
+    """A place's unit, minutes or hemisphere may be in a column of their own, which is not read."""
+    stem = rf"(?:{names}|{re.escape(place.word)})"
+    if not (found := re.fullmatch(rf"{stem}_(\w+)|(\w+)_{stem}", other.word)):
+        return
+    role = Heading.of(found[1] or found[2]).role
+    is_text = other.kind in "OSUT"
+    texts = {x.strip() for x in np.unique(other.as_given().astype(str))} if is_text else set()
+    texts -= {"", "nan", "None", "<NA>"}
+    is_angle = names != "depth" and place.word not in "yx"
+    is_usual = all(
+        matches(r"deg\w*", x) if is_angle else same_units(x, place.units or "m") for x in texts
+    )
+    is_a_part = role in ("minute", "second") and is_angle
+    if is_a_part or (role == "units" and not is_usual) or {*map(str.upper, texts)} & {"S", "W"}:
+        raise InputError(
+            f"`{other.name}` may hold a part of the points' `{place.name}`, or its unit: put all "
+            f"of that in `{place.name}`, and drop `{other.name}`"
+        )
 
 
 def _degrees(role: str, variable: Variable, angles: Any) -> Any:
