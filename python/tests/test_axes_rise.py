@@ -431,3 +431,37 @@ def test_a_small_count_in_a_flipped_file_is_not_doubted(tmp_path):
     SOUTHWARDS.assign(power=2).to_netcdf(path := tmp_path / "sea.nc")
     model = rising(lambda _, inputs: eb.add_misfit(inputs["h"][...] ** int(inputs["power"])))
     eb.trace(model, path)
+
+
+def through_jax(wrap):
+    import jax
+
+    return lambda f: eb.from_jax(wrap(jax)(lambda h: h * f[:, None]))
+
+
+def held_as(convert):
+    def make(f):
+        held = convert(f)
+        return lambda h: h * np.asarray(held)[:, None]
+
+    return make
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        through_jax(lambda jax: lambda function: function),
+        through_jax(lambda jax: jax.jit),
+        lambda f: eb.custom_gradient(lambda _, __, x: (x,))(lambda h: h * f[:, None]),
+        held_as(lambda f: tuple(f.tolist())),
+        held_as(lambda f: __import__("jax").numpy.asarray(f)),
+    ],
+)
+def test_nor_one_behind_a_wrapper_or_in_another_form(tmp_path, make):
+    pytest.importorskip("jax")
+    SOUTHWARDS.to_netcdf(tmp_path / "sea.nc")
+    weigh = make(SOUTHWARDS.lat.values.astype(float))
+    with pytest.raises(eb.InputError, match="made outside it and may run along `lat`"):
+        eb.trace(
+            rising(lambda _, given: eb.add_misfit(weigh(given["h"][...]))), tmp_path / "sea.nc"
+        )

@@ -1,5 +1,7 @@
 """What a model has from outside itself: its globals, its closure, and all that they lead to."""
 
+import gc
+import inspect
 import types
 from collections.abc import Iterator
 from contextvars import copy_context
@@ -26,7 +28,14 @@ class Holdings:
     def _reach(self, name: str, model: Any) -> list[tuple[str, Any]]:
         LARGE.set(_Unread(trusts_earlier_ranks=False))
         OWN_PACKAGES.set({self._own})
-        return [*Reach({name: model}).named(self._is_whole, with_atoms=True)]
+        roots, seen, found = {name: model}, {id(model)}, []
+        while roots:
+            found += (new := [*Reach(roots).named(self._is_whole, with_atoms=True)])
+            behind = {id(x): (called, x) for called, held in new for x in _wrapped_by(held)}
+            unseen = (pair for key, pair in behind.items() if key not in seen)
+            roots = {f"{called}[{n}]": x for n, (called, x) in enumerate(unseen)}
+            seen |= behind.keys()
+        return found + [(called, x) for called, held in found if (x := _as_plain(held)) is not None]
 
     def _is_whole(self, held: Any) -> bool:
         """A library is trusted wherever it lies."""
@@ -50,6 +59,23 @@ class _Unread(LargeArrays):
 
     def checksum(self, owner: np.ndarray[Any, Any]) -> int:
         return 0
+
+
+def _wrapped_by(held: Any) -> list[Any]:
+    """The functions that a library was given, as `from_jax`, `custom_gradient` and `jit` are."""
+    if isinstance(held, types.FunctionType) and package_of(held) == "ebbtide":
+        cells = (x for cell in held.__closure__ or () for x in gc.get_referents(cell))
+        return [x for x in cells if callable(x)]
+    wrapped = inspect.getattr_static(held, "__wrapped__", None) if callable(held) else None
+    return [wrapped] if callable(wrapped) else []
+
+
+def _as_plain(held: Any) -> Any:
+    """An array in another form, as one that `is_array`."""
+    if isinstance(held, tuple) and is_array([*held]):
+        return [*held]
+    is_jaxs = package_of(type(held)) == "jaxlib" and hasattr(held, "__array__")
+    return np.asarray(held) if is_jaxs and isinstance(held.dtype, np.dtype) else None
 
 
 def is_array(held: Any) -> bool:
