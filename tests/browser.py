@@ -69,9 +69,10 @@ class Browser:
         """What the console has got since the last call."""
         return [entry["message"] for entry in self.driver.get_log("browser")]
 
-    def fits_a_phone(self):
+    def fits_a_phone(self, change=""):
+        """`change` is a script that runs first, before the page can be drawn again."""
         self.resize(360)
         width = "return document.documentElement.scrollWidth <= innerWidth"
-        fits = self.run(width)
+        fits = self.run(change + width)
         self.resize(1200)
         return fits

@@ -21,6 +21,12 @@ def many(comm, inputs):
     for name in ("<i>c", *"abdefg"):
         eb.add_misfit(inputs[name] ** 2)
 """
+STORM = """import ebbtide as eb
+def storm(comm, inputs):
+    eb.add_misfit((inputs["x"] - inputs["k"]) ** 2)
+"""
+LONG_ADDRESSES = """for (const cell of document.querySelectorAll('td:not(:has(*))'))
+    cell.textContent = cell.textContent.replace('127.0.0.1', 'node-17.ocean.example.org');"""
 PIXELS = """const canvas = document.querySelectorAll('canvas[role=img]')[arguments[0]];
 return [...canvas.getContext('2d').getImageData(0, 0, canvas.width, canvas.height).data]"""
 
@@ -190,7 +196,7 @@ def test_a_jobs_blocks_are_drawn_as_a_map(browser, desk):
             parts = """return [...document.querySelectorAll('.division span')]
                 .map(x => parseFloat(x.style.width) * parseFloat(x.style.height) / 1e4)"""
             eventually(lambda: abs(sum(browser.run(parts)) - 1) < 1e-3, "blocks that cover the map")
-            assert (browser.fits_a_phone(), browser.complaints()) == (True, [])
+            assert (browser.fits_a_phone(LONG_ADDRESSES), browser.complaints()) == (True, [])
     finally:
         cluster.down()
 
@@ -311,4 +317,56 @@ def test_a_search_shows_its_iterations_and_an_unknown_name_nothing(browser, clus
         browser.sees("dicalibration", "tbody tr")
         browser.open(f"{url}#/calibrations?owner=di&name=tidse")
         browser.sees("There is no calibration")
+        assert browser.complaints() == []
+
+
+def members(desk):
+    """Their misfits are 1, 4 and 9."""
+    for n in 1, 2, 3:
+        np.savez(desk.folder / f"storm{n}.npz", x=float(n), k=0.0)
+    (desk.folder / "storms.py").write_text(STORM)
+    return f"{desk.folder}/storms.py:storm", *(desk.folder / f"storm{n}.npz" for n in (1, 2, 3))
+
+
+def test_members_show_their_sum(browser, cluster, desk):
+    ed, (model, *files) = grant("ed", cluster, desk.folder), members(desk)
+    options = {"ranks": 1, "wrt": "k,x", "own": "x", "series": "storms", "cluster": ed}
+    ask("gradient", model, *files, "--interpret", out=desk.folder / "sum.npz", **options)
+    with link(cluster=ed) as url:
+        browser.open(f"{url}#/calibrations?owner=ed&name=storms")
+        browser.sees("Misfit14", ".figures")
+        browser.counts("circle", 1)
+        assert browser.texts("canvas[role=img]") == []
+
+
+def test_a_saved_search_keeps_its_verdict_and_names_its_members(browser, cluster, desk):
+    flo, case = grant("flo", cluster, desk.folder), members(desk)
+    options = {"ranks": 1, "wrt": "k", "cluster": flo, "detach": True}
+    long = "calibration-0123456789abcdef-gauss-newton"
+
+    def search(series, iterations):
+        asked = ask(
+            "calibrate", *case, "--interpret", series=series, iterations=iterations, **options
+        )
+        ask("wait", asked["job"], cluster=flo)
+        return asked["job"]
+
+    job = search(long, 20)
+    runs = [x for x in ask("status", cluster=flo)["jobs"] if x["job"] != job]
+    assert {x["names"]["inputs"] for x in runs} == {file.name for file in case[1:]}
+    for run in runs:
+        assert ebbtide("remove", run["job"], cluster=flo).returncode == 0
+    with link(cluster=flo) as url:
+        browser.open(f"{url}#/calibrations")
+        browser.sees("floconverged", "tbody tr")
+        assert browser.fits_a_phone()
+        assert search("again", 20) == job
+        browser.open(f"{url}#/calibrations?owner=flo&name=again")
+        browser.sees("againconverged", ".title")
+        search(long, 0)
+        browser.open(f"{url}#/calibrations?owner=flo&name={long}")
+        browser.sees("not converged", ".title")
+        search(long, 20)
+        browser.sees(f"{long}converged", ".title")
+        browser.sees(f"Result{job}", ".figures")
         assert browser.complaints() == []

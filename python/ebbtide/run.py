@@ -104,7 +104,7 @@ def gradient(
 
         place = anchored(cluster, dir)
         events = Events(model, inputs, ranks, plain_ranks, own, options)
-        return run_members(events, place[0], place[1], progress)
+        return run_members(events, options.get("series"), place[0], place[1], progress)
     if own:
         raise InputError("`own` needs a list of members' inputs")
     return _run(

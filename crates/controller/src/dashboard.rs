@@ -6,7 +6,7 @@ use super::clock::Time;
 use super::ledger::{Claim, Course, Job, Ledger, Owners, Stamp, State};
 use super::status::{former_claim, known, left_to_others};
 use super::telemetry::{longest_wait_s, queued, seconds};
-use ebbtide_protocol::{Access, Error, Iterate, JobId, Kind, Result, Status};
+use ebbtide_protocol::{Access, Error, Iterate, JobId, Kind, Result, Status, Verdict};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -69,6 +69,16 @@ struct Entry<'a> {
     kind: Option<Kind>,
 }
 
+/// The search that a series stands for just now.
+struct Shown<'a> {
+    course: Option<&'a Course>,
+    is_finished: bool,
+    verdict: Option<&'a Verdict>,
+    refusal: Option<&'a String>,
+    /// If it ran in the cluster, and is saved.
+    result: Option<Entry<'a>>,
+}
+
 /// The ledger, as one user may see it.
 struct Viewer<'a> {
     ledger: &'a Ledger,
@@ -90,7 +100,9 @@ impl Controller {
             DashboardQuery::Series(filter) => viewer.series(&filter),
             DashboardQuery::Curve(series) => viewer.curve(&series),
             DashboardQuery::Iterates(Series { owner, name }) => {
-                json!(viewer.iterates(&owner, &name))
+                let entries = Vec::from_iter(viewer.within(&owner, &name));
+                let shown = viewer.shown(&owner, &name, &entries);
+                json!(shown.course.map_or(&[][..], |course| &course.iterates))
             }
             _ => viewer.cluster(self.time(viewer.ledger)),
         })
@@ -130,14 +142,17 @@ impl Controller {
 
 impl<'a> Entry<'a> {
     /// As it stands in a series, which may have asked for it long after it was saved.
-    /// A calibration itself stands there only until it is saved, and stands last if it has stopped.
-    fn within(self, series: &str, claim: &'a Claim) -> Option<Self> {
+    /// A calibration itself stands last if it has stopped.
+    fn within(self, series: &str, claim: &'a Claim) -> Self {
         let (entry, is_search) = (self.under(Some(claim)), self.kind == Some(Kind::Calibration));
         let submitted = claim.entry_into(series).unwrap_or(entry.submitted);
-        let submitted = entry.ended.filter(|_| is_search).unwrap_or(submitted);
-        let entry =
-            Self { submitted, ended: entry.ended.map(|ended| ended.max(submitted)), ..entry };
-        (!is_search || self.category != Category::Saved).then_some(entry)
+        let submitted = entry.ended.filter(|_| is_search).unwrap_or(0).max(submitted);
+        Self { submitted, ended: entry.ended.map(|ended| ended.max(submitted)), ..entry }
+    }
+
+    /// That is a series' result, and none of its runs.
+    fn is_saved_search(&self) -> bool {
+        (self.kind, self.category) == (Some(Kind::Calibration), Category::Saved)
     }
 
     /// As it stands for the owner of this claim.
@@ -249,11 +264,11 @@ impl<'a> Viewer<'a> {
         for entry in &entries {
             for (owner, claim) in self.claims(entry) {
                 for name in claim.all_series() {
-                    all.entry((owner, name)).or_default().extend(entry.within(name, claim));
+                    all.entry((owner, name)).or_default().push(entry.within(name, claim));
                 }
             }
         }
-        all.retain(|(owner, name), jobs| !jobs.is_empty() && mentions(owner, [*name], &find));
+        all.retain(|(owner, name), _| mentions(owner, [*name], &find));
         let is_meant = |given: &Option<String>, own| given.as_ref().is_none_or(|it| it == own);
         all.retain(|&(owner, name), _| {
             is_meant(&filter.owner, owner) && is_meant(&filter.name, name)
@@ -262,31 +277,37 @@ impl<'a> Viewer<'a> {
         let mut all = Vec::from_iter(all);
         all.sort_by_cached_key(|(_, jobs)| Stamp::MAX - latest(jobs));
         let page = all.iter().skip(filter.skip).take(PAGE).map(|((owner, name), jobs)| {
-            let mut saved = Vec::from_iter(jobs.iter().filter(|job| job.category == Category::Saved));
+            let mut saved = Vec::from_iter(
+                jobs.iter().filter(|job| job.category == Category::Saved && !job.is_saved_search()),
+            );
+            let Shown { course, is_finished, verdict, refusal, result } =
+                self.shown(owner, name, jobs);
+            let iterates = course.map_or(&[][..], |course| &course.iterates);
             saved.sort_by_key(|job| job.submitted);
             // A search's jobs may be trials, or each one of several events, or another search's.
-            let misfits = match self.iterates(owner, name) {
+            let misfits = match iterates {
+                [] if result.is_some() => Vec::from_iter(result.and_then(|search| search.misfit)),
                 [] => Vec::from_iter(saved.iter().filter_map(|job| job.misfit)),
                 iterates => Vec::from_iter(iterates.iter().map(|it| it.misfit)),
             };
-            let gradients = saved.iter().filter(|job| job.kind == Some(Kind::Gradient)).count() as u64;
+            let gradients =
+                saved.iter().filter(|job| job.kind == Some(Kind::Gradient)).count() as u64;
             let last = jobs.iter().max_by_key(|job| job.submitted);
-            let conclusion = self.ledger.conclusion(owner, name, latest(jobs));
             json!({
                 "owner": owner,
                 "name": name,
-                "start": self.iterates(owner, name).first(),
-                "reached": self.iterates(owner, name).last(),
-                "result": self.result_of(owner, name, &entries),
+                "start": iterates.first(),
+                "reached": iterates.last(),
+                "result": result.map(|search| search.id),
                 "saved": saved.len(),
-                "gradients": self.course(owner, name).and_then(Course::gradients).unwrap_or(gradients),
+                "gradients": course.and_then(Course::gradients).unwrap_or(gradients),
                 "jobs_s": time_in(&saved),
                 "unfinished": jobs.iter().filter(|job| job.ended.is_none()).count(),
                 "failure": last.and_then(|job| job.failure).map(Error::to_string),
                 "cancelled": last.is_some_and(Entry::is_cancelled),
-                "finished": conclusion.is_some_and(|end| end.is_finished()),
-                "verdict": conclusion.and_then(|end| end.verdict.as_ref()),
-                "refusal": conclusion.and_then(|end| end.refusal.as_ref()),
+                "finished": is_finished,
+                "verdict": verdict,
+                "refusal": refusal,
                 "first_misfit": misfits.first(),
                 "least_misfit": misfits.iter().copied().reduce(f64::min),
                 "latest": self.ledger.calendar.seconds(latest(jobs)),
@@ -295,15 +316,47 @@ impl<'a> Viewer<'a> {
         json!({ "matching": all.len(), "series": Vec::from_iter(page) })
     }
 
-    /// The saved calibration, if any, that has ended where a series' course does.
-    fn result_of(&self, owner: &str, name: &str, entries: &[Entry<'a>]) -> Option<JobId> {
-        let misfit = self.iterates(owner, name).last()?.misfit;
-        let is_its = |entry: &&Entry<'a>| {
-            let mut claims = self.claims(entry).filter(|(by, _)| *by == owner);
-            (entry.kind, entry.misfit) == (Some(Kind::Calibration), Some(misfit))
-                && claims.any(|(_, claim)| claim.all_series().any(|its| its == name))
+    /// The jobs of a series, as they stand in it.
+    fn within(&self, owner: &str, name: &str) -> impl Iterator<Item = Entry<'a>> {
+        self.entries().filter_map(move |entry| {
+            let (_, claim) = self.claims(&entry).find(|(by, _)| *by == owner)?;
+            claim.all_series().any(|its| its == name).then(|| entry.within(name, claim))
+        })
+    }
+
+    /// A saved search that is asked for again runs no job, and logs nothing of its course. That may
+    /// still stand in any series that it has been in, and is known by the misfit at which it ends.
+    fn shown(&self, owner: &str, name: &str, jobs: &[Entry<'a>]) -> Shown<'a> {
+        let ends_at = |series: &str, search: &Entry| {
+            self.iterates(owner, series).last().is_some_and(|it| Some(it.misfit) == search.misfit)
         };
-        entries.iter().filter(is_its).max_by_key(|entry| entry.ended).map(|entry| entry.id)
+        let last = jobs.iter().max_by_key(|job| (job.submitted, job.is_saved_search()));
+        let conclusion = self.ledger.conclusion(owner, name, last.map_or(0, |job| job.submitted));
+        let Some(search) = last.filter(|job| job.is_saved_search() && conclusion.is_none()) else {
+            let searches = jobs.iter().filter(|job| job.is_saved_search() && ends_at(name, job));
+            let result = searches.max_by_key(|job| job.ended).copied();
+            return Shown {
+                course: self.course(owner, name),
+                is_finished: conclusion.is_some_and(|end| end.is_finished()),
+                verdict: conclusion.and_then(|end| end.verdict.as_ref()),
+                refusal: conclusion.and_then(|end| end.refusal.as_ref()),
+                result,
+            };
+        };
+        let claims = self.claims(search).filter(|(by, _)| *by == owner);
+        let all = claims.flat_map(|(_, claim)| claim.all_series().map(String::as_str));
+        let own =
+            Vec::from_iter(all).into_iter().chain([name]).rfind(|series| ends_at(series, search));
+        let conclusion = own.and_then(|series| self.ledger.conclusion(owner, series, 0));
+        Shown {
+            course: own.and_then(|series| self.course(owner, series)),
+            is_finished: true,
+            verdict: conclusion
+                .filter(|end| end.is_finished())
+                .and_then(|end| end.verdict.as_ref()),
+            refusal: None,
+            result: Some(*search),
+        }
     }
 
     fn course(&self, owner: &str, name: &str) -> Option<&'a Course> {
@@ -317,10 +370,8 @@ impl<'a> Viewer<'a> {
     }
 
     fn curve(&self, Series { owner, name }: &Series) -> Value {
-        let mut jobs = Vec::from_iter(self.entries().filter_map(|entry| {
-            let (_, claim) = self.claims(&entry).find(|(by, _)| *by == owner)?;
-            claim.all_series().any(|its| its == name).then(|| entry.within(name, claim))?
-        }));
+        let mut jobs =
+            Vec::from_iter(self.within(owner, name).filter(|job| !job.is_saved_search()));
         jobs.sort_by_key(|job| job.submitted);
         let latest = jobs[jobs.len().saturating_sub(CURVE_POINTS)..].iter();
         let last = jobs.last().map_or(0, |job| job.submitted);

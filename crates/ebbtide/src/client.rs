@@ -6,7 +6,7 @@ use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Profile, Progress, 
 use ebbtide_backup as backup;
 use ebbtide_calibration::Request;
 use ebbtide_client::{Memo, Submission};
-use ebbtide_protocol::{CALIBRATION, Capacity, Saved, Vectors};
+use ebbtide_protocol::{CALIBRATION, Capacity, Saved, Search, Vectors};
 use ebbtide_runtime::{CompiledJob, Goal, Machines};
 use ebbtide_worker::{Room, check_room_to_compile};
 use std::collections::BTreeSet;
@@ -226,7 +226,12 @@ impl Client {
             let goal = options.gradient_goal();
             submission(problem, options, goal, false, memo)
         });
-        let all = all.collect::<Result<Vec<_>>>()?;
+        let mut all = all.collect::<Result<Vec<_>>>()?;
+        let names = Vec::from_iter(all.iter().map(|job| job.inputs_name.unwrap_or("no file")));
+        let names = names.iter().any(|name| *name != names[0]).then(|| names.join(Search::AND));
+        if let Some(names) = &names {
+            all[0].inputs_name = Some(names);
+        }
         let none = || crate::Error::Input("a calibration needs a problem".into());
         let (first, others) = all.split_first().ok_or_else(none)?;
         Ok(self.0.submit_search(first, others, &CALIBRATION.encode(request))?)

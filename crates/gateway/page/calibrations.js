@@ -33,7 +33,7 @@ export function calibrations(refresh) {
         ["Name", ".prose", ({ owner, name }) => seriesLink(owner, name)],
         ["User", ".text", ({ owner }) => owner],
         ["State", "", (series) => h("span", { title: series.refusal ?? series.verdict?.reason ?? series.failure }, state(series.unfinished > 0, series))],
-        ["Gradients", ".number", ({ gradients }) => count(gradients)],
+        ["Gradients", ".number.wide", ({ gradients }) => count(gradients)],
         ["First misfit", ".number.wide", ({ first_misfit }) => misfit(first_misfit)],
         ["Best fit's misfit", ".number", ({ reached, least_misfit }) => misfit(reached?.misfit ?? least_misfit)],
         ["Its cost", ".number.wide", ({ reached }) => misfit(reached && cost(reached))],
@@ -50,12 +50,13 @@ export function calibration({ owner, name }) {
     nodes: [body, maps.node],
     load: () => Promise.all(["series/jobs", "series/iterates", "series"].map((path) => get(path, { owner, name }))),
     draw([jobs, iterates, { series: [whole] }]) {
-      if (!jobs.length && !iterates.length) {
+      if (!whole && !iterates.length) {
         maps.of(null);
         return show(body, h("p.card", `There is no calibration "${name}" of ${owner}'s here.`));
       }
       const reached = iterates.at(-1);
-      const saved = jobs.filter((job) => job.misfit != null);
+      // Without its own course, a saved search would get the curve of whichever jobs share its series.
+      const saved = whole?.result && !reached ? [] : jobs.filter((job) => job.misfit != null);
       const first = iterates[0] ?? saved[0];
       // A search's best point is its latest. A prior may have raised the misfit on the way there.
       const least = reached ?? saved.reduce((a, b) => (b.misfit < a.misfit ? b : a), first);
@@ -64,8 +65,8 @@ export function calibration({ owner, name }) {
       const best = gradient ?? there.at(-1);
       const current = jobs.findLast((job) => job.ended == null);
       const [last, failed] = [jobs.at(-1), jobs.filter((job) => job.failure)];
-      const refusal = !current && last?.refusal && h("p.failure", "Its next job was refused: ", last.refusal);
-      const failure = !current && !last?.finished && last?.failure && h("p.failure", "Its last job, ", jobLink(last.job), ", failed: ", last.failure);
+      const refusal = !current && whole?.refusal && h("p.failure", "Its next job was refused: ", whole.refusal);
+      const failure = !current && !whole?.finished && last?.failure && h("p.failure", "Its last job, ", jobLink(last.job), ", failed: ", last.failure);
       const verdict = !current && whole?.verdict;
       const ending = verdict && (verdict.end === "Failed" ? h("p.failure", "It failed: ", verdict.reason) : h("p.reason", `It ended because ${verdict.reason}.`));
       const facts = figures(
@@ -76,6 +77,7 @@ export function calibration({ owner, name }) {
         first && ["First misfit", misfit(first.misfit)],
         least && [reached ? "Misfit" : "Least misfit", misfit(least.misfit), best && jobLink(best.job)],
         reached && ["Cost", misfit(cost(reached)), reached.prior > 0 && `with ${misfit(reached.prior)} from the prior`],
+        whole?.result && !reached && ["Misfit", misfit(whole.least_misfit)],
         whole?.result && ["Result", jobLink(whole.result)],
         whole?.saved > 0 && ["Took", duration(whole.jobs_s), `in ${counted(whole.saved, "saved job")}`],
         current && ["Under way", jobLink(current.job)],

@@ -161,7 +161,7 @@ function machines({ nodes, efforts }) {
     table(
       seats,
       ["", ".faint", ({ number }) => number],
-      ["Address", "", ({ node }) => node],
+      ["Address", ".prose", ({ node }) => node],
       ["Share", ".number", ({ share }) => percent(share)],
       ["Computing", ".number", ({ computing_s }) => duration(computing_s)],
       ["Waiting", ".number", ({ waiting_s }) => duration(waiting_s)],

@@ -25,6 +25,11 @@ pub struct Search {
     pub owner: String,
 }
 
+impl Search {
+    /// A calibration's inputs go by the names of all its problems', with this between them.
+    pub const AND: &str = ", ";
+}
+
 /// A program with its inputs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Case {
@@ -115,7 +120,16 @@ impl Spec {
         let first = || Self { search: None, planned_bytes: 0, ..self.clone() };
         let other =
             move |Case { program, ranks, inputs }| Self { program, ranks, inputs, ..first() };
-        std::iter::once_with(first).chain(self.others().cloned().map(other))
+        // One that has been cut short names no member, and then all go by it.
+        let names = Vec::from_iter(self.names.inputs.iter().flat_map(|all| all.split(Search::AND)));
+        let are_whole = names.len() == 1 + self.others().count();
+        let all = std::iter::once_with(first).chain(self.others().cloned().map(other));
+        all.enumerate().map(move |(number, mut case)| {
+            if are_whole {
+                case.names.inputs = Some(names[number].into());
+            }
+            case
+        })
     }
 
     /// For a calibration: what one gradient takes of a quota, with its own values of the parameters.

@@ -62,7 +62,11 @@ class Ensemble(Summarised):
 
 
 def run_members(
-    events: Events, cluster: Cluster | Place | None, dir: Place | None, progress: Progress
+    events: Events,
+    series: str | None,
+    cluster: Cluster | Place | None,
+    dir: Place | None,
+    progress: Progress,
 ) -> Ensemble:
     with connected(cluster, dir) as connection:
 
@@ -70,8 +74,10 @@ def run_members(
             return events.evaluate(connection._client, watcher(progress))
 
         try:
-            return Ensemble(events, run(events))
+            outcomes = run(events)
         except RunError as error:
             if any(program.blocks == "yes" for program in events.programs):
                 raise diagnosed(error, lambda: run(events.on_plain_ranks())) from None
             raise
+        events.show_sum(connection._client, series, outcomes)
+    return Ensemble(events, outcomes)

@@ -79,6 +79,7 @@ class Events:
         self.wrt: list[str] = []
         #: For each shared input, the first event to state each set of facts about it.
         self._examples: dict[str, dict[frozenset[str], Dataset]] = {}
+        self._least: list[tuple[int, float, float, int]] = []
         self._model, self._ranks = model, ranks
         self._own = own.split(",") if isinstance(own, str) else [*(own or ())]
         self._options = [parse(options, source) for source in sources]
@@ -202,6 +203,15 @@ class Events:
     def evaluate(self, client: Any, watcher: Any) -> Any:
         """Their outcomes, from jobs that run side by side."""
         return _native.Objective.evaluate(self.each, client, watcher)
+
+    def show_sum(self, client: Any, series: str | None, outcomes: list[Any]) -> None:
+        """Tells the cluster's page of the least sum so far. It would take each event for a run."""
+        if series and self.each[1:]:
+            total, count = float(_sum([np.array(x.misfit) for x in outcomes])), len(self._least)
+            self._least.append(
+                (count, min(total, self._least[-1][1]) if count else total, 0.0, count + 1)
+            )
+            self.reach(client, series, self._least, True)
 
     def add_up(self, outcomes: list[Any]) -> tuple[float, dict[str, NDArray[np.float64]]]:
         """The misfit and each field's gradient. Sums are rounded once, so no order matters."""

@@ -56,8 +56,8 @@ class Objective(Summarised):
         self._has_warned = self._compares_once = False
         self._is_on_blocks = any(program.blocks == "yes" for program in self._native.programs)
         self._values: dict[str, Vector] = {}
-        if options.get("series") is None:
-            self._native.set_series(f"gradients-{self._native.fingerprint()[:16]}")
+        self._own_series = options.get("series") or f"gradients-{self._native.fingerprint()[:16]}"
+        self._native.set_series(self._own_series)
         masks = for_each("mask", mask, {name: x.input for name, x in self._homes.items()})
         self._wet = {name: self._native.wet(name) for name in self._homes}
         self._free = {name: self._free_cells(name, masks[name]) for name in self._homes}
@@ -80,7 +80,7 @@ class Objective(Summarised):
             with self._turn:
                 self._set_data(data or {})
                 self._set(fields)
-                misfit, gradient = self._evaluate()
+                misfit, gradient = self._evaluate_and_show()
             notes, slopes = self._outcome.notes, self._unpack(gradient, elsewhere=0.0)
             return misfit, {
                 name: as_gradient(name, x, self._homes[name].label, notes)
@@ -89,7 +89,7 @@ class Objective(Summarised):
         with self._turn:  # Some optimisers call from several threads.
             self._set_data(data or {})
             self._move_to(self._in_models_order(values))
-            misfit, gradient = self._evaluate()
+            misfit, gradient = self._evaluate_and_show()
         return misfit, gradient[self._order]
 
     @property
@@ -229,6 +229,12 @@ class Objective(Summarised):
         is_field = isinstance(given, str) or np.ndim(given) > 0
         counts = self._free[name] | (is_field & np.isfinite(field))
         return np.where(counts, field, first)
+
+    def _evaluate_and_show(self) -> tuple[float, Vector]:
+        """For another's optimiser. Our own search tells the cluster of its iterates."""
+        answer = self._evaluate()
+        self._native.show_sum(self._cluster._client, self._own_series, self._outcomes)
+        return answer
 
     def _evaluate(self, *, explains: bool = True) -> tuple[float, Vector]:
         try:
