@@ -120,6 +120,8 @@ def test_no_job_is_lost_or_changes_its_build(node, desk, later):
             restart(machines, 2, later)
             assert "1 of 4 machines are left" in ebbtide("machines", **ADMIN).stdout
             assert small(later)["reused"]
+            ask("backup", "backup", executable=later, **ADMIN)
+            assert ask("restore", "backup", check=True)["results"] > 0
             assert small_by_form() == first["job"]
             restart(machines, 3, later)
             for number in range(4):

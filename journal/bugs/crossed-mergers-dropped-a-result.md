@@ -10,7 +10,7 @@ looks like a removal.
 
 **Fix.** If both hold a claim of the same user, and each knows the other's, neither has removed it.
 
-**Cost.** None is known. Each of the first mergers has told its nodes to delete the other's copy. If both orders were
-carried out, the result is reported as lost, and is computed again when it is submitted.
+**Cost.** None is known. That the two mergers also [deleted each other's copy](crossed-mergers-deleted-both-copies.md)
+was fixed later.
 
 **Test.** `a_result_stays_though_each_ledger_has_kept_its_own_of_two`.

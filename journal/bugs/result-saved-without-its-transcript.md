@@ -15,5 +15,4 @@ until the store has the record.
 
 **Cost.** Such a result waits for room, as it would have a moment earlier.
 
-**What is left.** A restart of the controller ends the wait, since it cannot then tell which results
-it has reported.
+**What is left.** Nothing. A restart of the controller used to [end the wait](restart-called-a-result-saved.md).

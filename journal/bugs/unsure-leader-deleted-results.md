@@ -16,4 +16,4 @@ a receipt back if the other ledger only has its job as unfinished.
 **Cost.** After most controllers start beside a dead machine, removals free no disk for up to 5
 minutes. Under a retention, a lost result is also called so that much later.
 
-**What is left.** A witness that is over 5 minutes late is no longer waited for, as the manual says.
+**What is left.** Nothing. A witness that was over 5 minutes late was [a bug of its own](late-witness-lost-a-result.md).

@@ -31,6 +31,8 @@ const UNFINISHED: &str = "unfinished";
 
 pub struct Folder {
     path: PathBuf,
+    /// That of its cluster, which may still go back to the last release. It is written in no other.
+    version: u32,
     _lock: Option<File>,
 }
 
@@ -41,7 +43,7 @@ impl fmt::Display for Folder {
 }
 
 impl Folder {
-    pub fn to_write(path: &Path) -> Result<Self> {
+    pub fn to_write(path: &Path, version: u32) -> Result<Self> {
         let name = path.display();
         durable::create_folder(path).at(&name)?;
         // A disk's top folder has this from the start.
@@ -51,7 +53,7 @@ impl Folder {
         }
         let lock = File::options().create(true).append(true).open(path.join(MARK)).at(&name)?;
         check_lock(path, lock.try_lock())?;
-        Ok(Self { path: path.into(), _lock: Some(lock) })
+        Ok(Self { path: path.into(), version, _lock: Some(lock) })
     }
 
     /// It may be on a disk that cannot be written.
@@ -59,7 +61,7 @@ impl Folder {
         path.read_dir().at(path.display())?;
         let lock = File::open(path.join(MARK)).ok();
         lock.iter().try_for_each(|lock| check_lock(path, lock.try_lock_shared()))?;
-        Ok(Self { path: path.into(), _lock: lock })
+        Ok(Self { path: path.into(), version: stored::version(), _lock: lock })
     }
 
     /// The newest copy that is whole, and what is wrong with the others.
@@ -117,7 +119,8 @@ impl Folder {
         }
         let mut staged = self.path.join(UNFINISHED).read_dir().at(self)?;
         staged.try_for_each(|file| fs::remove_file(file?.path())).at(self)?;
-        durable::write(&self.path.join(INTENT), &stored::seal(intent)).at(self)
+        let sealed = stored::seal_in(self.version, intent).at(self)?;
+        durable::write(&self.path.join(INTENT), &sealed).at(self)
     }
 
     /// A file that is to become a result's.
@@ -134,7 +137,7 @@ impl Folder {
     ) -> Result<usize> {
         File::open(self.path.join(RESULTS)).and_then(|names| names.sync_all()).at(self)?;
         keys.write(&self.path.join(FILE_NAME))?;
-        let sealed = stored::seal(catalogue);
+        let sealed = stored::seal_in(self.version, catalogue).at(self)?;
         for name in CATALOGUES {
             durable::write(&self.path.join(name), &sealed).at(self)?;
         }

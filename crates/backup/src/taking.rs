@@ -6,6 +6,7 @@ use ebbtide_client::Client;
 use ebbtide_controller::ledger::{Catalogue, Ledger, Page, Receipt};
 use ebbtide_persist::Verdict;
 use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::sealed::verified;
 use ebbtide_protocol::{At, Error, JobId, Part, Result, stored};
 use ebbtide_store::{Blob, Hash};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -24,9 +25,13 @@ pub fn back_up(client: &Client, path: &Path, watch: Watch) -> Result<Report> {
 impl Transfer<'_> {
     async fn back_up(&self, path: &Path) -> Result<()> {
         let date_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let ledger = self.ledger().await?;
+        let (ledger, version) = self.ledger().await?;
+        if !stored::is_spoken(version) {
+            let why = "the cluster's release could not read a backup that this one writes";
+            return Err(Error::Rejected(format!("{why}: use the cluster's own `ebbtide`")));
+        }
         let credentials = self.client.credentials()?;
-        let (keys, folder) = (credentials.fingerprint()?, Folder::to_write(path)?);
+        let (keys, folder) = (credentials.fingerprint()?, Folder::to_write(path, version)?);
         let (earlier, damage) = folder.catalogue()?;
         if earlier.as_ref().map(|it| it.keys).or(folder.keys().ok()).is_some_and(|it| it != keys) {
             let why = format!("{folder} has the backup of another cluster: give a new folder");
@@ -41,7 +46,10 @@ impl Transfer<'_> {
         for old in earlier.iter().chain(&folder.intent()) {
             let has_had = ledger.has_had(old);
             for (&job, receipt) in &old.receipts {
-                let is_removed = has_had(job) && !is_unknown(&ledger, &lost_pages, job);
+                // Its group shows that even to a ledger which has gone back to before that backup.
+                let is_buried = ledger.results.buried.contains_key(&receipt.result.group.lease);
+                let is_removed =
+                    (has_had(job) || is_buried) && !is_unknown(&ledger, &lost_pages, job);
                 if listed.contains_key(&job) || is_removed {
                     outdated.insert(receipt.result.hash);
                     known.entry(job).or_insert_with(|| receipt.clone());
@@ -88,9 +96,12 @@ impl Transfer<'_> {
         Ok(())
     }
 
-    pub(crate) async fn ledger(&self) -> Result<Ledger> {
-        let ledger = self.ask(Method::GET, "/v1/backup/ledger", "").await?;
-        stored::unseal(&ledger).at("the cluster's ledger")
+    /// With the version in which the cluster writes.
+    async fn ledger(&self) -> Result<(Ledger, u32)> {
+        let sealed = self.ask(Method::GET, "/v1/backup/ledger", "").await?;
+        let ledger = stored::unseal(&sealed).at("the cluster's ledger")?;
+        let version = verified(&sealed).ok().and_then(stored::version_of);
+        Ok((ledger, version.expect("it has just been read")))
     }
 
     /// Pages that are replaced meanwhile are kept for an hour. The earlier backup stands in for

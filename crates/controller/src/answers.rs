@@ -143,15 +143,7 @@ impl Controller {
                 wire::encode(&())
             }
             LeaderRequest::Commit(command) => wire::encode(&self.carry_out(by, command).await?),
-            LeaderRequest::Fates(mut groups, since) => {
-                let (is_sure, ledger) = (self.check_sure().is_ok(), self.ledger.borrow());
-                if !is_sure {
-                    let fates = super::witnesses::cautious_fates(&ledger, &groups);
-                    return Ok(wire::encode(&(fates, since.min(ledger.stamp))));
-                }
-                groups.extend(ledger.buried_since(since));
-                wire::encode(&(ledger.fates(&groups), ledger.stamp))
-            }
+            LeaderRequest::Fates(groups, since) => wire::encode(&self.fates(groups, since)),
             LeaderRequest::MayTrim(groups, roster_stamp) => {
                 wire::encode(&self.ledger.borrow().may_trim(&groups, roster_stamp))
             }
@@ -310,7 +302,7 @@ impl Controller {
             LeaderRequest::DashboardQuery { user, query } => {
                 wire::encode(&self.query(&user, query).await?.to_string())
             }
-            LeaderRequest::Ledger => wire::encode(&*self.ledger.borrow()),
+            LeaderRequest::Ledger => wire::encode(&self.ledger_for_a_backup().await),
             LeaderRequest::Page(page) => wire::encode(&self.read_page(page).await?),
             LeaderRequest::Place(job, result) => wire::encode(&self.place_for(job, result).await?),
             LeaderRequest::Users { user } => {

@@ -133,6 +133,9 @@ pub struct View {
     pub withdrawn: Moment,
     /// Whether no machine that is silent can know more than the ledger.
     pub is_sure: bool,
+    /// Whether the ledger has yet to note who those are. Until it has, no time limit makes a node sure.
+    #[serde(default)]
+    pub has_unlogged_doubt: bool,
     pub roster: Option<RosterDelta>,
     pub roles: BTreeMap<Stamp, Role>,
     /// Whether any job runs, anywhere.
@@ -243,6 +246,7 @@ impl Controller {
         let learners = learners(self.raft()?);
         let (committed, voters) = standing(self.raft()?);
         let is_sure = self.is_sure_for(&beat, voters.contains_key(&beat.member.id));
+        let has_unlogged_doubt = !is_sure && !self.has_logged_its_doubt();
         let ledger = self.ledger.borrow();
         let soft_state = self.soft_state.lock().unwrap();
         let is_drained = |seat: &Seat| ledger.notices.drained.contains_key(&seat.address);
@@ -265,6 +269,7 @@ impl Controller {
             is_ending,
             unneeded: if is_sure { upgrades::unneeded(&ledger, &beat.member) } else { [].into() },
             is_sure,
+            has_unlogged_doubt,
             stamp: ledger.stamp,
             committed,
             voters,

@@ -62,6 +62,8 @@ pub trait Environment: Send + Sync {
     fn outsiders(&self) -> Vec<String>;
     /// It is lost only if every node has been asked.
     async fn read_kept(&self, blob: Blob, what: &str) -> Result<Bytes>;
+    /// Whether as many copies read whole as a result needs before it is called saved.
+    async fn is_safe(&self, result: Blob) -> bool;
     /// Which of these no node that is up has whole, and the stamp of the roster that was asked.
     async fn unheld(&self, blobs: &[Blob]) -> Option<(Stamp, BTreeMap<Group, store::Error>)>;
 }

@@ -6,7 +6,7 @@
 use super::ledger::{Command, DURABLE_COPIES, Ledger, Member, NodeId, Stamp};
 use super::raft::{Raft, pause_as_leader};
 use super::{Controller, Probe, Request};
-use ebbtide_protocol::timeouts::{ABSENCE_NOTED, PROBE_PATIENCE, RESULT_AWAITED, SURVEY_PATIENCE};
+use ebbtide_protocol::timeouts::{ABSENCE_NOTED, PROBE_PATIENCE, RESULT_AWAITED};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -49,13 +49,10 @@ impl Controller {
         }
     }
 
-    /// One of another life is not waited for, but only its answer to a call shows that.
     async fn call_the_absent(&self) {
         let mut absent = Vec::from_iter(self.ledger.borrow().members.values().cloned());
         absent.retain(|member| member.down_since.is_some());
-        let patience = SURVEY_PATIENCE * self.slack();
-        let calls = absent.iter().map(|it| self.node.request(&it.address, Request::Ping, patience));
-        join_all(Vec::from_iter(calls)).await;
+        self.call_for_their_lives(absent.into_iter().map(|it| it.address).collect()).await;
     }
 
     /// Those that no result waits for any more, and since whose loss all chunks have been repaired.

@@ -28,6 +28,7 @@ mod retention;
 mod rights;
 mod searches;
 mod tokens;
+mod twins;
 mod uploads;
 
 pub use accounts::Notices;
@@ -46,6 +47,7 @@ pub use merger::{Merged, Merger, Shelved};
 pub use recount::Recount;
 pub use results::{Filing, Page, Receipt};
 pub use rights::Rights;
+pub use twins::Twin;
 pub use uploads::Reservation;
 
 use ebbtide_protocol::timeouts::{PREDECESSORS_KEPT, STOPPED_JOBS_KEPT, UPLOADS_KEPT};
@@ -78,6 +80,9 @@ pub struct Ledger {
     /// The members that have been down since before this may know more than the ledger.
     #[serde(default)]
     pub doubted: Stamp,
+    /// Their addresses, until each has been heard or drained, even if it is no longer a member.
+    #[serde(default)]
+    pub unheard: BTreeSet<String>,
     /// The addresses of the members that have lapsed, and when, by the time that retention counts.
     #[serde(default)]
     pub lapsed: BTreeMap<String, Duration>,
@@ -171,7 +176,9 @@ impl Ledger {
             }
             Command::Expire(lived) => self.expire(lived),
             Command::Date(offset) => self.calendar.set(now, offset),
-            Command::Mark => {}
+            Command::Mark | Command::Copied => {}
+            Command::Unheard(addresses) => self.unheard = addresses,
+            Command::Choose { twin, kept } => self.choose(twin, kept),
             Command::Doubt => self.doubted = now,
             Command::Lapse(members) => self.lapse(&members),
             Command::Upgrade(build) => {

@@ -9,6 +9,7 @@ mod beats;
 mod clock;
 mod cuts;
 mod dashboard;
+mod deletions;
 mod disks;
 mod efforts;
 mod environment;
@@ -68,7 +69,7 @@ use ebbtide_protocol::timeouts::{
 use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::{Error, JobId, Result, Status, stored};
 use ebbtide_store::{Blob, Fate, Group};
-use ledger::{Applied, Command, Ledger, Life, NodeId, Stamp};
+use ledger::{Applied, Command, Edition, Ledger, Life, NodeId, Stamp};
 use openraft::BasicNode;
 use openraft::storage::RaftLogStorage;
 use raft::{Proposal, Raft};
@@ -242,6 +243,8 @@ impl Controller {
             self.keep_archive(raft),
             self.keep_transcripts(raft),
             self.let_members_lapse(raft),
+            self.log_the_unheard(raft),
+            self.choose_among_twins(raft),
             self.audit(raft)
         )
         .0
@@ -372,7 +375,8 @@ impl Controller {
         let news = telemetry::News::of(&command, &self.ledger);
         let era = Some(self.transcription.borrow().era).filter(|&era| era > 0);
         let era = Some(era.ok_or_else(Error::no_leader)?);
-        let proposal = Proposal { stamp, command, by, era, edition: Some(Default::default()) };
+        let (edition, copied) = (Some(Edition::in_force()), self.copied());
+        let proposal = Proposal { stamp, command, by, era, edition, copied };
         // Or controllers of the last release would apply another command than this one does.
         let proposal = stored::as_all_know_it(proposal)?;
         let written = with_quorum(self.raft()?.client_write(proposal));

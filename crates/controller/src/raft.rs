@@ -57,12 +57,15 @@ pub struct Proposal {
     pub era: Option<Era>,
     /// The first is not named.
     pub edition: Option<Edition>,
+    /// How far the store has the ledger, if no other controller will have this entry.
+    pub copied: Option<super::ledger::Moment>,
 }
 
 impl Proposal {
     /// As the log's entry of this index.
     pub fn apply(self, index: u64, ledger: &mut Ledger) -> Result<Applied> {
-        let Self { stamp, command, by, era, edition } = self;
+        let Self { stamp, command, by, era, edition, copied } = self;
+        ledger.note_copied(copied);
         ledger.edition = edition.unwrap_or(Edition::First);
         let applied = ledger.in_era((era, index), command, |ledger, command| match by {
             Some(bearer) => ledger.apply_for(&bearer, stamp, command),

@@ -19,7 +19,7 @@ impl Controller {
         awaited.ok_or_else(|| Error::unavailable("another restore has come between"))
     }
 
-    async fn is_readable(&self, blob: Blob) -> bool {
+    pub(super) async fn is_readable(&self, blob: Blob) -> bool {
         self.node.unheld(&[blob]).await.is_some_and(|(_, unheld)| unheld.is_empty())
     }
 

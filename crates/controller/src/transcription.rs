@@ -42,8 +42,8 @@ pub struct Transcription {
     current: Option<Group>,
     /// Those that nodes have told of until then. If they are several, it is written so that they go.
     earlier: BTreeSet<Group>,
-    /// The store has all that was noted up to this stamp.
-    written: Stamp,
+    /// The store has all that was noted up to this.
+    written: Moment,
     /// Why the last attempt to write failed, if it did.
     failure: Option<Error>,
     /// The nodes that have told of transcripts which the ledger does not know, and those.
@@ -126,10 +126,11 @@ impl Controller {
             return Ok(());
         }
         let mut state = self.transcription.subscribe();
-        let settled = state.wait_for(|state| state.written >= stamp || state.failure.is_some());
+        let settled =
+            state.wait_for(|state| state.written.stamp >= stamp || state.failure.is_some());
         _ = timeout(SEARCH_PATIENCE, settled).await;
         match &*self.transcription.borrow() {
-            state if state.written >= stamp => Ok(()),
+            state if state.written.stamp >= stamp => Ok(()),
             Transcription { failure: Some(Error::Full(_)), .. } => Ok(()),
             Transcription { failure, .. } => Err(Error::Unavailable(format!(
                 "the ledger is yet to be copied to the store{}",
@@ -158,7 +159,7 @@ impl Controller {
         _ = self.transcribed(noted.stamp).await;
         let is_lone = self.needs_a_second_disk(&self.ledger.borrow());
         match &*self.transcription.borrow() {
-            state if state.written >= noted.stamp || !is_lone => Ok(()),
+            state if state.written.stamp >= noted.stamp || !is_lone => Ok(()),
             Transcription { failure: Some(Error::Full(why)), .. } => {
                 Err(Error::Full(format!("{ON_ONE_DISK}: {why}")))
             }
@@ -205,7 +206,7 @@ impl Controller {
         self.ledger.borrow().removed_at(job) >= Some(began)
     }
 
-    /// Whether the job has been saved in this term, and only a lone controller's disk says so.
+    /// Whether the job has been saved, and only a lone controller's disk says so.
     pub(super) fn has_lone_receipt(&self, ledger: &Ledger, job: JobId) -> bool {
         ledger.saved.get(&job).is_some_and(|receipt| self.is_lone(ledger, receipt.ended))
     }
@@ -224,7 +225,26 @@ impl Controller {
 
     fn is_lone(&self, ledger: &Ledger, stamp: Stamp) -> bool {
         let Transcription { began, written, .. } = *self.transcription.borrow();
-        stamp >= began.max(written + 1) && self.needs_a_second_disk(ledger)
+        let first = ledger.history.copied.map_or(began, |copied| copied.stamp + 1);
+        stamp >= first.max(written.stamp + 1) && self.needs_a_second_disk(ledger)
+    }
+
+    /// How far this term has seen the store take the ledger, if nothing else outlives this disk.
+    pub(super) fn copied(&self) -> Option<Moment> {
+        let is_lone = self.needs_a_second_disk(&self.ledger.borrow());
+        is_lone.then(|| self.transcription.borrow().written)
+    }
+
+    /// As far as it would outlive this disk.
+    pub(super) async fn ledger_for_a_backup(&self) -> Ledger {
+        let Some(_) = self.copied() else { return self.ledger.borrow().clone() };
+        _ = self.all_transcribed().await;
+        let ledger = self.ledger.borrow().clone();
+        let known = self.copied().into_iter().chain(ledger.history.copied);
+        match known.filter(|it| it.stamp > 0).max_by_key(|it| it.stamp) {
+            Some(copied) => ledger.as_of(copied),
+            None => ledger,
+        }
     }
 
     /// Returns once the store has the job's receipt, if it has one.
@@ -273,7 +293,7 @@ impl Controller {
         }
         let Transcription { current, written, .. } = *self.transcription.borrow();
         let ledger = self.ledger.borrow();
-        let current = current.filter(|_| written >= ledger.history.withdrawn.stamp);
+        let current = current.filter(|_| written.stamp >= ledger.history.withdrawn.stamp);
         let judge = |&(group, stamp): &(Group, Stamp)| {
             let is_known = ledger.knows(Moment { era: group.lease, stamp });
             let is_older = |current: Group| group.lease != current.lease || group < current;
@@ -289,7 +309,7 @@ impl Controller {
         let (mut ledger, mut state) = (self.ledger.subscribe(), self.transcription.subscribe());
         let mut last = None;
         loop {
-            let written = self.transcription.borrow().written;
+            let written = self.transcription.borrow().written.stamp;
             let has_surplus = |it: &Transcription| it.current.is_none() && it.earlier.len() > 1;
             tokio::select! {
                 biased;
@@ -308,10 +328,15 @@ impl Controller {
             }
             self.transcription.send_if_modified(|state| {
                 if state.era == era {
-                    (state.current, state.written, state.failure) = (Some(*group), *stamp, None);
+                    (state.current, state.written, state.failure) =
+                        (Some(*group), Moment { era, stamp: *stamp }, None);
                 }
                 state.era == era
             });
+            // Or a restart beside silent machines would leave it unknown whether those are saved.
+            if self.ledger.borrow().has_receipts_copied_by(*stamp) {
+                _ = self.commit(Command::Copied).await;
+            }
             last = Some(Draft { bytes: Bytes::new(), ..draft });
         }
     }
@@ -383,14 +408,17 @@ impl Controller {
     async fn consult_the_store(&self, raft: &Raft) {
         let logs = self.search_the_store(raft).await;
         let (noted, found) = (self.ledger.borrow().history.noted.0, newest_first(&logs));
-        let is_written = found.iter().any(|&(_, end)| end == noted);
+        // A write that no other disk has taken may still have left its piece on this one.
+        let copied = self.ledger.borrow().history.copied.filter(|it| it.stamp < noted.stamp);
+        let is_safe = |group| copied.is_none() || logs.outlives(group, self.node.address());
+        let is_written = found.iter().any(|&(group, end)| end == noted && is_safe(group));
         // The others go only once this term has written one.
         if found.len() > 1 {
             _ = self.commit(Command::Mark).await;
         }
         self.transcription.send_modify(|state| {
             state.is_closed = !state.strays.is_empty();
-            state.written = if is_written { noted.stamp } else { 0 };
+            state.written = if is_written { noted } else { copied.unwrap_or_default() };
         });
     }
 

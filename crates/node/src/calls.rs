@@ -284,6 +284,12 @@ impl Environment for Calls {
         node.read_kept(blob, what).await
     }
 
+    async fn is_safe(&self, result: Blob) -> bool {
+        let Ok(node) = self.node() else { return false };
+        node.ready().await.is_ok()
+            && node.store.shortfall(result.chunks(), node.result_copies()).await.is_empty()
+    }
+
     async fn unheld(&self, blobs: &[Blob]) -> Option<(Stamp, BTreeMap<Group, store::Error>)> {
         let node = self.node().ok()?;
         node.ready().await.ok()?;

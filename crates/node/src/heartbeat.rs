@@ -47,7 +47,8 @@ impl Node {
                     is_named: self.founders.contains(&self.me.address),
                     leaving: *self.leaving.borrow(),
                     is_sure: known.view.is_sure
-                        || joined.is_some_and(|at| at.elapsed() > RESULT_AWAITED),
+                        || (!known.view.has_unlogged_doubt
+                            && joined.is_some_and(|at| at.elapsed() > RESULT_AWAITED)),
                     roster_stamp: known.roster.stamp,
                     bulletin: known.view.bulletin,
                     transcripts: self.transcripts.lock().unwrap().clone(),

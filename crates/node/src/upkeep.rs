@@ -22,7 +22,8 @@ pub(super) fn transcripts(shelf: &Shelf, groups: Vec<Group>) -> Vec<(Group, Stam
 impl Node {
     pub(super) async fn keep_shelf(self: Arc<Self>) {
         let mut upkeep = Upkeep::new(self.shelf.clone(), self.store.clone());
-        let (mut members_stamp, mut heard, mut extra) = (0, 0, 0);
+        // It first asks about all that it has, and so needs to hear of no earlier burial.
+        let (mut members_stamp, mut heard, mut extra) = (0, Stamp::MAX, 0);
         self.joined().await;
         loop {
             let start = Instant::now();
@@ -34,9 +35,17 @@ impl Node {
             }
             let unsure = upkeep.unsure();
             let rest = (UPKEEP_INTERVAL * self.slack()).max(REST_A_LISTING * start.elapsed());
-            if let Ok(unsure) = unsure
-                && let Ok((fates, as_of)) = self.fates(unsure, heard).await
+            if let Ok(mut unsure) = unsure
+                && let Ok((mut fates, as_of)) = self.fates(unsure.clone(), heard).await
             {
+                // A burial that must wait is told to all, whether or not they have the result.
+                unsure.sort();
+                fates.retain(|(group, fate)| {
+                    *fate == Fate::Dead
+                        || upkeep.lasts(group)
+                        || unsure.binary_search(group).is_ok()
+                });
+                heard = heard.min(as_of);
                 match upkeep.tend(&fates).await {
                     Ok(()) => heard = as_of,
                     Err(error) => tracing::warn!(event = "upkeep_failed", reason = %error),

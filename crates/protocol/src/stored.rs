@@ -38,6 +38,11 @@ pub fn version() -> u32 {
     Some(VERSION.load(SeqCst)).filter(|&it| it > 0).unwrap_or_else(|| SCHEMA.version())
 }
 
+/// Whether the cluster has gone on to this build's version, so that all its nodes know what is new.
+pub fn is_upgraded() -> bool {
+    version() == SCHEMA.version()
+}
+
 /// Whether this build can be in one cluster with a build of that version.
 pub fn is_spoken(version: u32) -> bool {
     version == SCHEMA.version() || Some(version) == SCHEMA.last_release()
@@ -79,22 +84,22 @@ stored_roots! {
 pub fn encode<T: Stored<O>, O>(value: &T) -> Bytes {
     let newest = postcard::to_stdvec(&(SCHEMA.version(), value));
     let newest = newest.expect("every type here can be encoded");
-    in_older_version(T::NAME, &newest).and_then(io::Result::ok).unwrap_or(newest).into()
+    in_older_version(version(), T::NAME, &newest).and_then(io::Result::ok).unwrap_or(newest).into()
 }
 
 /// The value without the fields that the cluster's version lacks. It fails for a new variant.
 pub fn as_all_know_it<T: Stored<O>, O>(value: T) -> Result<T> {
-    if version() == SCHEMA.version() {
+    if is_upgraded() {
         return Ok(value);
     }
     let newest = postcard::to_stdvec(&(SCHEMA.version(), &value)).expect("it can be encoded");
-    let older = in_older_version(T::NAME, &newest).map(|older| parse(&older?));
+    let older = in_older_version(version(), T::NAME, &newest).map(|older| parse(&older?));
     older.unwrap_or(Ok(value)).map_err(Error::unavailable)
 }
 
-fn in_older_version(root: &str, newest: &[u8]) -> Option<io::Result<Vec<u8>>> {
+fn in_older_version(version: u32, root: &str, newest: &[u8]) -> Option<io::Result<Vec<u8>>> {
     let (own, body) = postcard::take_from_bytes::<u32>(newest).expect("it was just written");
-    let version = Some(version()).filter(|&version| version < own)?;
+    let version = Some(version).filter(|&version| version < own)?;
     let head = postcard::to_stdvec(&version).expect("memory can be written");
     Some(SCHEMA.write_older(version, root, body, NewFields::Dropped).map(|it| [head, it].concat()))
 }
@@ -117,6 +122,12 @@ fn parse<T: Stored<O>, O>(bytes: &[u8]) -> io::Result<T> {
 /// Encodes a value behind its checksum, for a place outside the store.
 pub fn seal<O>(value: &impl Stored<O>) -> Vec<u8> {
     checksummed(&encode(value))
+}
+
+/// The same in a version that this build [speaks](is_spoken). It fails if that cannot hold the value.
+pub fn seal_in<T: Stored<O>, O>(version: u32, value: &T) -> io::Result<Vec<u8>> {
+    let newest = postcard::to_stdvec(&(SCHEMA.version(), value)).expect("it can be encoded");
+    Ok(checksummed(&in_older_version(version, T::NAME, &newest).unwrap_or(Ok(newest))?))
 }
 
 pub fn unseal<T: Stored<O>, O>(sealed: &[u8]) -> io::Result<T> {

@@ -313,7 +313,7 @@ pub const PREDECESSORS_KEPT: Duration = mins(10);
 pub const STOPPED_JOBS_KEPT: Duration = hours(7 * 24);
 /// For a member that cannot lapse sooner. After this, what only that machine holds counts as lost.
 pub const ABSENT_MEMBERS_KEPT: Duration = hours(24);
-/// A machine that comes back must still hear which of its results were removed.
+/// The least for which a removal is remembered, however many follow it.
 pub const BURIALS_KEPT: Duration = hours(2 * 24);
 
 // Connections and clients.

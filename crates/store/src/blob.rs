@@ -71,7 +71,11 @@ impl Group {
     /// Whether the second copy of a blob with a [`Home`] is on the next neighbour but one. Two nodes
     /// that have both copies of a blob in such a group have both of none in the other groups.
     pub fn skips_a_neighbour(self) -> bool {
-        self.serial > 0 && self.serial.is_multiple_of(4) && !self.is_log()
+        self.may_be_a_checkpoint() && self.serial.is_multiple_of(4)
+    }
+
+    pub(crate) fn may_be_a_checkpoint(self) -> bool {
+        (1..LOGS.start).contains(&self.serial)
     }
 
     /// A group that is [appended](crate::Store::append) to, with the number of its first piece.

@@ -42,7 +42,17 @@ pub fn ranked(nodes: BTreeMap<String, bool>, zones: &Zones, id: ChunkId) -> Vec<
     let mut ring: Vec<_> = ring.into_iter().map(|(node, up)| up.then_some(node)).collect();
     let next = usize::from(ring.get(first).is_some_and(Option::is_some));
     let mut ranked = Vec::from_iter(places.into_iter().filter_map(|i| ring[i].take()));
-    if id.home.is_some() && id.group.skips_a_neighbour() && next + 1 < ranked.len() {
+    if id.home.is_none() || !id.group.may_be_a_checkpoint() || next + 1 >= ranked.len() {
+        return ranked;
+    }
+    let is_far = id.group.skips_a_neighbour();
+    if zones.0.is_empty() && next == 1 {
+        // Successive checkpoints take every second neighbour each, so that their stand-ins for a
+        // full or slow disk differ too. With the writer gone, that would only add to the repair.
+        let neighbours = ranked.split_off(next).into_iter().zip([false, true].into_iter().cycle());
+        let (own, others): (Vec<_>, Vec<_>) = neighbours.partition(|(_, far)| *far == is_far);
+        ranked.extend(own.into_iter().chain(others).map(|(node, _)| node));
+    } else if is_far {
         ranked.swap(next, next + 1);
     }
     ranked

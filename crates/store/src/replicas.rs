@@ -367,21 +367,26 @@ impl Store {
     }
 
     pub(crate) fn ranked(&self, id: ChunkId) -> Vec<String> {
-        let (zones, draining) = (self.peers.zones(), self.peers.draining());
-        let ranked = ranked(self.peers.nodes(), &zones, id);
-        let (last, first): (Vec<_>, _) = ranked.into_iter().partition(|n| draining.contains(n));
-        let mut ranked = zones.spread(first);
-        ranked.extend(last);
-        ranked
+        let draining = self.peers.draining();
+        let mut nodes = self.ranked_without(id, |node| draining.contains(node));
+        if !draining.is_empty() {
+            let all = ranked(self.peers.nodes(), &self.peers.zones(), id);
+            nodes.extend(all.into_iter().filter(|node| draining.contains(node)));
+        }
+        nodes
     }
 
     /// The nodes that can be counted on to keep a chunk, best first.
     pub(crate) fn keepers(&self, id: ChunkId) -> Vec<String> {
         let (draining, leaving) = (self.peers.draining(), self.peers.leaving());
-        let zones = self.peers.zones();
-        let mut nodes = ranked(self.peers.nodes(), &zones, id);
-        nodes.retain(|node| !draining.contains(node) && !leaving.contains(node));
-        zones.spread(nodes)
+        self.ranked_without(id, |node| draining.contains(node) || leaving.contains(node))
+    }
+
+    /// Those go before any neighbour is counted, or two checkpoints in a row could get the same one.
+    fn ranked_without(&self, id: ChunkId, is_out: impl Fn(&String) -> bool) -> Vec<String> {
+        let (mut nodes, zones) = (self.peers.nodes(), self.peers.zones());
+        nodes.iter_mut().for_each(|(node, is_up)| *is_up &= !is_out(node));
+        zones.spread(ranked(nodes, &zones, id))
     }
 
     pub(crate) async fn put_chunk(

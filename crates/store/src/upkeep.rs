@@ -110,6 +110,10 @@ impl Upkeep {
         Ok(groups)
     }
 
+    pub fn lasts(&self, group: &Group) -> bool {
+        self.lasting.contains(group)
+    }
+
     /// To be called when what lasts is to have another number of copies.
     pub fn doubt_fates(&mut self) {
         self.lasting.clear();
@@ -120,6 +124,7 @@ impl Upkeep {
     pub async fn tend(&mut self, fates: &[(Group, Fate)]) -> Result<()> {
         for &(group, fate) in fates {
             self.doomed.remove(&group);
+            self.lasting.remove(&group);
             match fate {
                 // The leader is about to merge it, and learns of it from its holders.
                 Fate::Open if group.is_log() && !self.shelf.is_closed() => {}
@@ -140,7 +145,6 @@ impl Upkeep {
                 }
                 Fate::Dead => {
                     self.repair.forget(group);
-                    self.lasting.remove(&group);
                     self.log_ends.remove(&group);
                     self.doomed.insert(group);
                 }

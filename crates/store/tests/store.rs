@@ -276,6 +276,26 @@ async fn two_copies_of_many_blobs_outlive_most_pairs_of_nodes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_checkpoints_in_a_row_share_no_pair_beside_a_drained_or_silent_node() {
+    let two = Copies { required: 2, wanted: 2 };
+    for (out, is_drained) in (0..7).flat_map(|node| [(node, true), (node, false)]) {
+        let nodes = Nodes::new(7);
+        match is_drained {
+            true => _ = nodes.draining.lock().unwrap().insert(out),
+            false => *nodes.paused.lock().unwrap() = Some(out),
+        }
+        let mut pairs = [BTreeSet::new(), BTreeSet::new()];
+        for (writer, kind) in (0..7).filter(|&it| it != out).flat_map(|it| [(it, 0), (it, 1)]) {
+            let group = Group { lease: writer as u64, serial: [2, 4][kind] };
+            nodes.store(writer).put_here(group, content(1), two).await.unwrap();
+            let holds = |&node: &usize| nodes.shelves[node].groups().unwrap().contains(&group);
+            pairs[kind].insert(Vec::from_iter((0..7).filter(holds)));
+        }
+        assert!(pairs[0].is_disjoint(&pairs[1]), "{pairs:?}, without {out}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_blob_that_is_put_here_stays_with_its_writer_and_one_neighbour() {
     let (nodes, two) = (Nodes::new(12), Copies { required: 2, wanted: 2 });
     let holders = || Vec::from_iter((0..12).filter(|&node| !nodes.files(node).is_empty()));

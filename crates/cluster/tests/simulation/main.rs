@@ -93,7 +93,7 @@ fn one_seed() {
             .chain([operators::SCATTERED])
             .chain(outliving::SCENES)
             .chain(outliving::UNDECIDABLE)
-            .chain([outliving::UNSALVAGED])
+            .chain([outliving::UNSALVAGED, outliving::FORGOTTEN_WITNESS])
             .chain([(RECKLESS, reckless::simulate as fn()), (LATE, reckless::with_late_witnesses)])
             .chain(passing::SCENES)
             .chain(restarts::SCENES)

@@ -1,5 +1,6 @@
 //! Stories in which the ledger is lost, goes back, or cannot be asked, and users keep what they had.
 
+mod deletions;
 mod leases;
 mod old_disks;
 mod parting;
@@ -20,7 +21,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 68] = [
+pub const SCENES: [(&str, fn()); 74] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -86,6 +87,15 @@ pub const SCENES: [(&str, fn()); 68] = [
     ("passed votes", witnesses::an_empty_node_does_not_show_that_its_vote_is_lost),
     ("second salvage", witnesses::a_second_salvage_may_come_at_once),
     ("rewound removal", || witnesses::voters_that_go_back_undo_no_removal(true)),
+    ("restarted receipt", witnesses::nor_is_it_after_a_restart),
+    ("restarted alone", witnesses::what_was_called_saved_stays_so_after_a_restart_alone),
+    ("lone backup", witnesses::a_backup_names_no_moment_that_one_disk_has),
+    ("long absence", deletions::no_absence_is_long_enough_for_a_deletion),
+    (
+        "held files",
+        deletions::a_dead_machine_holds_only_earlier_results_and_only_until_it_is_heard_or_drained,
+    ),
+    ("twins", deletions::of_two_results_of_one_job_a_whole_one_is_kept),
     ("reverted log", old_disks::a_log_that_goes_back_under_a_standing_leader_is_mended),
     ("one bystander", old_disks::former_controllers_that_reach_any_other_node_do_not_lead),
     ("unheard removal", old_disks::a_removal_holds_once_its_only_witness_is_back),
@@ -100,6 +110,10 @@ pub const UNDECIDABLE: [(&str, fn()); 1] =
 
 pub const UNSALVAGED: (&str, fn()) =
     ("rewound, no salvage", || witnesses::voters_that_go_back_undo_no_removal(false));
+
+/// A day takes long to simulate.
+pub const FORGOTTEN_WITNESS: (&str, fn()) =
+    ("forgotten witness", deletions::nor_is_one_of_over_a_day);
 
 const SETTLING: Duration = Duration::from_secs(30);
 

@@ -21,7 +21,7 @@ pub const SCENES: [(&str, fn()); 6] = [
         is_kept_for(RESULT_AWAITED / 2, |storm, user| drain(storm, user, 3, false))
     }),
     ("half saved, one lost", || {
-        is_kept_for(RESULT_AWAITED - PROMPTLY, |storm, _| storm.pass(PROMPTLY))
+        is_kept_for(2 * RESULT_AWAITED, |storm, user| drain(storm, user, 3, false))
     }),
     ("forgotten receipt", one_that_the_ledger_has_forgotten_stays),
     ("own checkpoint", a_checkpoint_gives_way_to_its_jobs_result),

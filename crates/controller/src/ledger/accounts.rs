@@ -205,6 +205,7 @@ impl Ledger {
             Change::Drain { address, undo } => {
                 let awaited = self.notices.revoked.awaited(&Revoked::default());
                 let is_member = self.members.values().any(|member| member.address == address)
+                    || self.unheard.contains(&address)
                     || awaited.iter().any(|(_, former)| *former == address);
                 if !is_member && !self.notices.drained.contains_key(&address) {
                     let reason = format!("no machine has the address {address:?}");

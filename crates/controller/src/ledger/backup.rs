@@ -52,6 +52,18 @@ impl Receipt {
 }
 
 impl Ledger {
+    /// Leaves out the results and the moments that came after this one. A backup that named those
+    /// would be a stranger to a ledger which is recovered from the store.
+    pub fn as_of(mut self, moment: Moment) -> Self {
+        if moment.stamp < self.last_change().stamp {
+            self.saved.retain(|_, it| it.ended.max(it.result.group.lease) <= moment.stamp);
+            self.history.eras.retain(|_, end| *end <= moment.stamp);
+            let end = self.history.eras.entry(moment.era).or_default();
+            (*end, self.history.changed) = (moment.stamp.max(*end), moment);
+        }
+        self
+    }
+
     /// Tells of each of a backup's jobs whether this ledger has had its result. If it has, and now
     /// lacks it, then that has been removed.
     pub fn has_had(&self, backup: &Catalogue) -> impl Fn(JobId) -> bool + use<'_> {

@@ -223,6 +223,10 @@ impl Claim {
         Moment { era: self.era, stamp: self.restored.unwrap_or(self.asked) }
     }
 
+    pub(super) fn is_restored(&self) -> bool {
+        self.restored.is_some()
+    }
+
     /// With those of the claims that it has absorbed.
     pub(super) fn moments(&self) -> impl Iterator<Item = Moment> {
         self.rare.absorbed.iter().copied().chain([self.moment()])

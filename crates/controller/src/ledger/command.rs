@@ -129,6 +129,15 @@ pub enum Command {
     Upgrade(ebbtide_protocol::Build),
     /// Gives a queued job another build. Its next lead gives up its checkpoints.
     Rebuild(JobId, u32),
+    /// These machines, and no others, may know more than the ledger did at its last `Doubt`.
+    Unheard(BTreeSet<String>),
+    /// Of a job's result and its twin, this one has been read whole. `None` if it has no result any more.
+    Choose {
+        twin: super::Twin,
+        kept: Option<Blob>,
+    },
+    /// Changes nothing, but its entry tells that a second disk has the latest receipts.
+    Copied,
 }
 
 /// The rules under which a command was logged, and under which it is applied for good.
@@ -138,8 +147,19 @@ pub enum Edition {
     First,
     /// Those of 0.4.0.
     Second,
-    #[default]
+    /// Those of 0.5.0.
     Third,
+    #[default]
+    Fourth,
+}
+
+impl Edition {
+    /// The newest that all controllers know.
+    pub(crate) fn in_force() -> Self {
+        /// The cluster's format in 0.5.0.
+        const LAST_OF_THIRD: u32 = 68;
+        if ebbtide_protocol::stored::version() > LAST_OF_THIRD { Self::Fourth } else { Self::Third }
+    }
 }
 
 impl Command {

@@ -10,6 +10,10 @@ pub const RESULT_SERIAL: u64 = u64::MAX;
 pub const DURABLE_COPIES: usize = 3;
 
 impl Ledger {
+    pub fn durable_copies(&self) -> usize {
+        DURABLE_COPIES + extra_copies(self.members.len())
+    }
+
     /// A group that is dead stays dead, so a node may act on this answer however late it comes.
     pub fn fates(&self, groups: &[Group]) -> Vec<(Group, Fate)> {
         let running: BTreeMap<_, _> = self.epochs().map(|e| (e.id, e.last_serial)).collect();
@@ -17,7 +21,7 @@ impl Ledger {
         let checkpoints = checkpoints.chain(self.epochs().flat_map(Epoch::needs));
         let extra = extra_copies(self.members.len());
         let copies = ebbtide_protocol::scaling::checkpoint_copies(self.members.len()) + extra;
-        let durable = Fate::Kept { copies: DURABLE_COPIES + extra };
+        let durable = Fate::Kept { copies: self.durable_copies() };
         let checkpoints = checkpoints
             .flat_map(|it| [(it.fixed, durable), (it.manifest.group, Fate::Kept { copies })]);
         let pins = self.pins.values();
@@ -36,7 +40,7 @@ impl Ledger {
             }
             // Even a result that this ledger does not know: an earlier one may have reported it.
             None if group.serial == RESULT_SERIAL && !is_buried(group) => {
-                Fate::Lasting { copies: DURABLE_COPIES + extra }
+                Fate::Lasting { copies: self.durable_copies() }
             }
             None => Fate::Dead,
         };

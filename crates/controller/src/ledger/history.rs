@@ -48,6 +48,8 @@ pub struct History {
     /// The last that took a result away, or somebody's access to one.
     #[serde(default)]
     pub withdrawn: Moment,
+    /// While one controller's log is the only one: the last moment that a second disk is known to have.
+    pub copied: Option<Moment>,
     /// The last stamp that was noted in each era.
     pub(super) eras: BTreeMap<Era, Stamp>,
     pub(super) life: Option<Life>,
@@ -113,6 +115,7 @@ impl Bearing {
             | Command::Disclaim { .. }
             | Command::Restored(..)
             | Command::Bury(..)
+            | Command::Choose { .. }
             | Command::Discard { .. }
             | Command::Restore { .. }
             | Command::TakeIn(_) => Self::Change(None),
@@ -190,6 +193,21 @@ impl Ledger {
     /// Whether a transcript that ends at this stamp is behind.
     pub fn is_noted_after(&self, stamp: Stamp) -> bool {
         self.history.noted.0.stamp.max(self.last_change().stamp) > stamp
+    }
+
+    /// Takes a lone controller's word for how far the store has the ledger. What came before it was
+    /// alone is on other disks, or needed none.
+    pub fn note_copied(&mut self, copied: Option<Moment>) {
+        let known = self.history.copied.unwrap_or(self.last_change());
+        self.history.copied = copied.map(|new| std::cmp::max_by_key(new, known, |it| it.stamp));
+    }
+
+    /// Whether some receipt is in the store as of this stamp, and the ledger does not say so yet.
+    pub fn has_receipts_copied_by(&self, stamp: Stamp) -> bool {
+        let has_any = |from: Moment| {
+            self.saved.values().any(|it| (from.stamp + 1..=stamp).contains(&it.touched))
+        };
+        self.history.copied.is_some_and(has_any)
     }
 
     /// Has `apply` carry out the command of a log's entry, and notes what it did.

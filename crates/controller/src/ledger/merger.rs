@@ -60,6 +60,8 @@ impl<'a> Merger<'a> {
         merged.results.lived = ours.results.lived.max(theirs.results.lived);
         merged.calendar = ours.calendar.after(&theirs.calendar, theirs.stamp);
         merged.members = theirs.members.clone();
+        merged.unheard = theirs.unheard.clone();
+        merged.results.twins.extend(&other.results.twins);
         for &era in ours.history.eras.keys().chain(theirs.history.eras.keys()) {
             merged.history.eras.insert(era, ours.end_of(era).max(theirs.end_of(era)));
         }
@@ -124,9 +126,18 @@ impl<'a> Merger<'a> {
             words.into_iter().flatten().flatten().for_each(|old| self.note_news(&old.owners));
             let receipt = self.merge_receipts(id, words);
             for old in words.into_iter().flatten().flatten() {
-                if receipt.as_ref().is_none_or(|receipt| receipt.result != old.result) {
-                    self.merged.bury(old.result.group.lease);
+                match &receipt {
+                    None => self.merged.bury(old.result.group.lease),
+                    Some(kept) if kept.result != old.result => self.merged.note_twin(id, old),
+                    Some(_) => {}
                 }
+            }
+            if let Some(Receipt { result, .. }) = &receipt {
+                self.merged.results.twins.remove(&result.group.lease);
+                self.merged.results.removals.withheld.remove(&result.group.lease);
+            }
+            if let Some(theirs) = words[1].flatten() {
+                self.withhold_the_reprieved(id, theirs, receipt.as_ref());
             }
             let on_page = kept.as_ref().and_then(|page| page.get(&id));
             let Some(receipt) = receipt else {
@@ -144,7 +155,6 @@ impl<'a> Merger<'a> {
                 continue;
             };
             self.merged.results.removals.recent.remove(&id);
-            self.merged.results.removals.withheld.remove(&receipt.result.group.lease);
             let is_listed = sides.iter().any(|side| side.saved.contains_key(&id));
             let is_as_filed = on_page.is_some_and(|r| {
                 (r.result, &r.owners, r.dates) == (receipt.result, &receipt.owners, receipt.dates)
@@ -153,6 +163,23 @@ impl<'a> Merger<'a> {
                 true => self.merged.count(&receipt),
                 false => self.merged.save(id, receipt),
             }
+        }
+    }
+
+    /// The other ledger has set a retention that we did not know of. A claim that we have dropped may
+    /// have lapsed only for that reason, and nothing tells that from a removal.
+    fn withhold_the_reprieved(&mut self, id: JobId, receipt: &Receipt, next: Option<&Receipt>) {
+        let Self { ours, theirs, merged, .. } = self;
+        let mut owners = receipt.owners.clone();
+        owners.retain(|user, claim| {
+            theirs.ruled_beyond(ours, user).is_some()
+                && !theirs.has_lapsed(user, claim)
+                && next.is_none_or(|next| !next.owners.contains_key(user))
+        });
+        if !owners.is_empty() {
+            let receipt = Receipt { owners, ..next.unwrap_or(receipt).clone() };
+            merged.withhold(id, receipt, theirs, next.is_some());
+            tracing::warn!(event = "result_withheld", job = %id);
         }
     }
 
@@ -216,6 +243,7 @@ impl<'a> Merger<'a> {
             self.merged.gaps.insert(Gap { first, from, to: self.merged.stamp, news });
         }
         let Self { ours, theirs, merged, taken, .. } = &mut self;
+        merged.results.buried.retain(|lease, _| !merged.results.twins.contains_key(lease));
         let inputs = |are_taken: bool| {
             let jobs = merged.jobs.iter().filter(|(id, _)| taken.contains(id) == are_taken);
             let jobs = jobs.filter(|(_, job)| job.is_live());
@@ -400,7 +428,8 @@ impl<'a> Merger<'a> {
                 let is_dated = is_shared || ledger.results.lived == self.merged.results.lived;
                 let is_unfinished = sides.iter().any(|(side, _)| side.jobs.contains_key(&id));
                 let is_in_both = words.iter().all(|word| word.flatten().is_some());
-                if claim.asked > receipt.ended || (is_unfinished && !is_shared) || is_in_both {
+                let is_later = claim.asked.max(claim.moment().stamp) > receipt.ended;
+                if is_later || (is_unfinished && !is_shared) || is_in_both {
                     buried_in_error.get_or_insert((ledger, receipt));
                 }
                 let mut claim = claim.clone();
@@ -456,6 +485,9 @@ impl Ledger {
         self.jobs.retain(|id, _| new.jobs.contains_key(id));
         self.jobs.extend(new.jobs.into_iter().filter(|(id, _)| taken.contains(id)));
         self.pins.append(&mut new.pins);
+        self.unheard.append(&mut new.unheard);
+        // What the other ledger brings has come from the store.
+        self.history.copied = None;
         // They may hold what the jobs need, and so are waited for.
         for (id, member) in new.members {
             if !self.members.values().any(|own| own.id == id || own.address == member.address) {

@@ -31,7 +31,7 @@ impl Ledger {
     pub(super) fn released_heirs_of(
         &self,
         search: JobId,
-    ) -> impl Fn(&str, &Claim) -> Option<JobId> {
+    ) -> impl Fn(&str, &Claim, Stamp) -> Option<JobId> {
         let unsaved = self.jobs.iter().filter(|(_, job)| job.is_search()).map(|(&id, job)| {
             (id, &job.owners, job.submitted..=if job.is_live() { Stamp::MAX } else { job.changed })
         });
@@ -39,9 +39,15 @@ impl Ledger {
         let saved = saved.map(|(&id, it)| (id, &it.owners, it.submitted..=it.ended));
         let others = saved.chain(unsaved).filter(|it| it.0 != search);
         let others = Vec::from_iter(others.filter(|_| self.edition != Edition::First));
-        move |owner, claim| {
+        move |owner, claim, touched| {
             let heir = others.iter().find(|(_, owners, span)| {
-                let Some(Claim { series, .. }) = owners.get(owner) else { return false };
+                let Some(other @ Claim { series, .. }) = owners.get(owner) else { return false };
+                // A release's restore kept the times of only one cluster, so they rule nothing out.
+                // All that it left on a gradient which both had is that the receipt was touched.
+                if self.edition >= Edition::Fourth && other.is_restored() && touched > claim.asked {
+                    return claim.all_series().any(|it| Some(it) == series.as_ref())
+                        || *series == claim.series;
+                }
                 // Only the first and the last asking are known, so any between them may have been.
                 let first = series.as_deref().and_then(|series| claim.entry_into(series));
                 let first = first.or((*series == claim.series).then_some(claim.asked));

@@ -228,6 +228,11 @@ impl Ledger {
         }
         let lease = receipt.result.group.lease;
         self.results.buried.remove(&lease);
+        let earlier = self.results.removals.withheld.remove(&lease).map(|it| it.receipt.owners);
+        for (user, claim) in earlier.filter(|_| self.edition >= Edition::Fourth).unwrap_or_default()
+        {
+            receipt.owners.entry(user).or_insert(claim);
+        }
         self.results.removals.withheld.insert(lease, Withheld { job, receipt, is_listed });
     }
 

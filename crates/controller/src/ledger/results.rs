@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// Four days of a busy laboratory, in about 2 MB.
 const LISTED: u64 = 8192;
+/// A machine may return after any time, so burials stay beyond [`BURIALS_KEPT`], up to about 1.5 MB.
+const OLD_BURIALS_KEPT: usize = 1 << 16;
 const LEFT_KEPT: usize = 2000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,7 +59,7 @@ pub struct Results {
     pub pages: BTreeMap<u8, Blob>,
     /// When each was removed, for as long as its page may still have it.
     pub(super) erased: BTreeMap<JobId, Stamp>,
-    /// When the result of each epoch was removed, by stamp and by `lived`, until all must have heard.
+    /// When the result of each epoch was removed, by stamp and by `lived`.
     pub buried: BTreeMap<Stamp, (Stamp, Duration)>,
     /// How long leaders have been at work. Retention goes by this, which no wrong clock can hurry.
     pub(super) lived: Duration,
@@ -77,6 +79,9 @@ pub struct Results {
     pub left: BTreeMap<JobId, Left>,
     #[serde(default)]
     pub(super) removals: Removals,
+    /// By their groups' leases.
+    #[serde(default)]
+    pub twins: BTreeMap<Stamp, super::Twin>,
 }
 
 /// Those for whom a job had ended before others saved it, and then removed it. It stays ended for them.
@@ -316,7 +321,14 @@ impl Ledger {
             claim.kept_from.get_or_insert(self.results.lived);
         }
         self.prune_results();
-        self.results.buried.retain(|_, (_, when)| self.results.lived - *when < BURIALS_KEPT);
+        let Results { buried, lived, .. } = &mut self.results;
+        if let Some(surplus @ 1..) = buried.len().checked_sub(OLD_BURIALS_KEPT) {
+            let mut ages = Vec::from_iter(buried.iter().map(|(&lease, &(_, when))| (when, lease)));
+            let (oldest, ..) = ages.select_nth_unstable(surplus);
+            for (_, lease) in oldest.iter().filter(|(when, _)| *lived - *when >= BURIALS_KEPT) {
+                buried.remove(lease);
+            }
+        }
     }
 
     pub(super) fn prune_results(&mut self) {

@@ -93,7 +93,7 @@ impl Ledger {
     }
 
     /// The longest retention that the operator has given the user here, unknown to the other ledger.
-    fn ruled_beyond(&self, other: &Self, user: &str) -> Option<u64> {
+    pub(super) fn ruled_beyond(&self, other: &Self, user: &str) -> Option<u64> {
         self.rulings(user).iter().filter(|it| !other.knows(it.moment)).map(|it| it.keep_s).max()
     }
 

@@ -150,7 +150,11 @@ impl Ledger {
         let (heir, mut changed) = (self.released_heirs_of(search), Vec::new());
         for (&id, receipt) in &self.saved {
             for (owner, claim) in receipt.owners.iter().filter(|(it, claim)| is_meant(it, claim)) {
-                changed.push((id, owner.clone(), claim.without(search, heir(owner, claim))));
+                changed.push((
+                    id,
+                    owner.clone(),
+                    claim.without(search, heir(owner, claim, receipt.touched)),
+                ));
             }
         }
         drop(heir);

@@ -72,6 +72,7 @@ pub fn log_id(term: u64, index: u64) -> LogId {
 
 pub fn entry(term: u64, index: u64) -> Entry {
     let proposal = Proposal {
+        copied: None,
         stamp: index,
         command: Command::Down(index),
         by: None,

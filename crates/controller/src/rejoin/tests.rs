@@ -86,6 +86,10 @@ impl Environment for Others {
         Err(Error::no_leader())
     }
 
+    async fn is_safe(&self, _: Blob) -> bool {
+        unreachable!()
+    }
+
     async fn unheld(&self, _: &[Blob]) -> Option<(Stamp, BTreeMap<Group, store::Error>)> {
         None
     }

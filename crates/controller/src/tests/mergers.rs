@@ -505,3 +505,57 @@ fn a_merger_keeps_the_checkpoints_that_are_further() {
         assert_eq!(ours.jobs[&id].checkpoints.last().unwrap().reached.boundary.0, 500);
     }
 }
+
+#[test]
+fn a_machine_that_returns_after_weeks_hears_of_a_removal() {
+    let (Lab { ledger: mut ours, .. }, job) = with_a_result();
+    let (result, heard) = (ours.saved[&job].result, ours.stamp);
+    change(&mut ours, 1, "ada", Change::Remove { job, saved_by: None });
+    (0..12 * 20).for_each(|_| idle_for_two_hours(&mut ours));
+    assert!(!is_kept(&ours, result));
+    assert!(ours.buried_since(heard).eq([result.group]));
+}
+
+#[test]
+fn old_burials_make_way_for_new_ones() {
+    const MANY: u64 = 100_000;
+    let mut ours = Ledger::default();
+    ours.results.buried.extend((0..MANY).map(|it| (it, (0, Duration::ZERO))));
+    idle_for_two_hours(&mut ours);
+    assert_eq!(ours.results.buried.len() as u64, MANY);
+    ours.results.buried.insert(0, (0, Duration::from_secs(1)));
+    (0..24).for_each(|_| idle_for_two_hours(&mut ours));
+    assert!(ours.results.buried.len() == 1 << 16 && ours.results.buried.contains_key(&0));
+}
+
+#[test]
+fn a_witness_that_is_no_longer_a_member_stays_unheard_and_can_be_drained() {
+    let (Lab { ledger: mut ours, .. }, _) = with_a_result();
+    let Member { boot, address, .. } = ours.members[&1].clone();
+    commit(&mut ours, 1, 0, Command::Down(boot));
+    commit(&mut ours, 1, 0, Command::Unheard([address.clone()].into()));
+    (0..13).for_each(|_| idle_for_two_hours(&mut ours));
+    assert!(ours.members.is_empty() && ours.unheard.contains(&address));
+    change(&mut ours, 1, "admin", Change::Drain { address, undo: false });
+}
+
+#[test]
+fn crossed_mergers_bury_neither_of_two_results() {
+    let ([mut first, mut second], _) = two_lives();
+    let job = save(&mut first, Some(1), 5);
+    save(&mut second, Some(2), 5);
+    let results = [&first, &second].map(|it| it.saved[&job].result);
+    let (mut ours, mut theirs) = (first.clone(), second.clone());
+    take_in_as(&mut ours, 3, &second);
+    take_in_as(&mut theirs, 4, &first);
+    assert!(results.iter().all(|&it| is_kept(&ours, it) && is_kept(&theirs, it)));
+
+    // Each finds only the other's on its machines.
+    for (ledger, era) in [(&mut ours, 3), (&mut theirs, 4)] {
+        let twin = *ledger.results.twins.values().next().unwrap();
+        commit(ledger, era, 1, Command::Choose { twin, kept: Some(twin.result) });
+        assert_eq!(ledger.result_of(job), Some(twin.result));
+    }
+    take_in_as(&mut ours, 3, &theirs);
+    assert!(results.iter().all(|&it| is_kept(&ours, it)));
+}

@@ -112,6 +112,23 @@ fn a_restored_calibration_keeps_the_gradients_that_another_has_asked_for_too() {
 }
 
 #[test]
+fn so_does_one_that_a_release_has_restored() {
+    let (backup, restored, _) = calibrated(Edition::Second, 100, 2);
+    let mut lab = Lab::new(1, 8);
+    super::mergers::idle_for_two_hours(&mut lab.ledger);
+    lab.ledger.edition = Edition::Second;
+    let longer = begin(&mut lab, 101);
+    let gradients = Vec::from_iter((0..2).map(|it| gradient(&mut lab, Some(longer), it)));
+    finish(&mut lab, longer);
+    restore(&mut lab.ledger, 1, &backup.ledger);
+    lab.ledger.edition = Edition::default();
+    remove(&mut lab, longer);
+    assert_eq!(are_saved(&lab, &gradients), [true; 2]);
+    remove(&mut lab, restored);
+    assert!(lab.ledger.saved.is_empty());
+}
+
+#[test]
 fn a_merger_keeps_all_who_have_asked_for_a_gradient() {
     for is_her_own in [false, true] {
         let mut labs = [Lab::new(1, 8), Lab::new(1, 8)];

@@ -180,6 +180,59 @@ pub fn a_result_that_one_disk_lists_is_not_called_saved() {
     lab.assert_has("user", kept);
 }
 
+pub fn nor_is_it_after_a_restart() {
+    let mut lab = Lab::new(3, 1);
+    let earlier = lab.save();
+    let kept @ (job, _) = &submit(&mut lab.storm, &lab.user, Plan::Wait);
+    let job = *job;
+    lab.fill_other_logs(true);
+    lab.storm.pass(SETTLING);
+    if chance::one_in(2) {
+        (1..3).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    }
+    for _ in 0..2 {
+        lab.storm.world.cut_power(0);
+        lab.storm.pass(SETTLING);
+        let told = lab.once(async move |node| {
+            assert_eq!(node.status("user", job, Duration::ZERO).await?.stage, Stage::Saving);
+            Ok(())
+        });
+        assert_eq!(told, Ok(()));
+        assert!(lab.is_served(0, "admin", earlier.0));
+    }
+    lab.fill_other_logs(false);
+    lab.storm.relent();
+    lab.assert_has("user", kept);
+    lab.boot_with(0, Contents::default());
+    lab.assert_has("user", kept);
+}
+
+pub fn what_was_called_saved_stays_so_after_a_restart_alone() {
+    let mut lab = Lab::new(3, 1);
+    let job = lab.save().0;
+    lab.storm.pass(Duration::from_secs(1));
+    (1..3).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.storm.world.cut_power(0);
+    lab.storm.pass(SETTLING);
+    assert!(lab.is_served(0, "admin", job));
+}
+
+pub fn a_backup_names_no_moment_that_one_disk_has() {
+    let mut lab = Lab::new(3, 1);
+    let (saved, saving) = (lab.save().0, submit(&mut lab.storm, &lab.user, Plan::Wait).0);
+    lab.fill_other_logs(true);
+    lab.storm.pass(SETTLING);
+    let ledger = |lab: &mut Lab| {
+        ask(&mut lab.storm, &lab.user, async |node: Arc<Node>| node.whole_ledger().await).unwrap()
+    };
+    let backup = ledger(&mut lab);
+    assert_eq!([saved, saving].map(|job| backup.saved.contains_key(&job)), [true, false]);
+    lab.boot_with(0, Contents::default());
+    lab.fill_other_logs(false);
+    lab.storm.pass(SETTLING);
+    assert!(ledger(&mut lab).knows(backup.last_change()));
+}
+
 pub fn nor_is_a_second_owner_told_so() {
     let mut lab = Lab::new(3, 1);
     let work = Arc::new(work(Plan::Wait, STEPS).reusable());
