@@ -178,11 +178,6 @@ def test_a_salvage_for_good_fails_if_it_brings_no_leader(node):
     assert "takes no jobs" in done.stderr
 
 
-class UnnamedError(Exception):
-    """A node's log leaves out a controller that it cannot reach."""
-
-
-@pytest.mark.xfail(strict=True, raises=UnnamedError, reason="only a founder logs whom it awaits")
 def test_a_node_that_cannot_join_names_the_controllers_that_it_misses(node):
     retired = [free_address() for _ in range(3)]
     assert ebbtide("init", "cluster.json", controllers=",".join(retired)).returncode == 0
@@ -196,6 +191,19 @@ def test_a_node_that_cannot_join_names_the_controllers_that_it_misses(node):
             for listener in called:
                 listener.accept()[0].close()
                 calls[listener] += 1
-    log = Path("new.log").read_text()
-    if not all(each in log for each in retired):
-        raise UnnamedError(log)
+    await_event("new", "awaiting_controllers")
+    assert all(each in Path("new.log").read_text() for each in retired)
+
+
+def test_new_controllers_name_the_survivors_that_keep_them_from_founding(node):
+    machines = Machines(node, 4, 3)
+    eventually(lambda: Path("node3/store/allegiance").exists(), "the last node to have joined")
+    machines.stop(0, 1, 2)
+    machines.wipe(0, 1, 2)
+    assert "surviving nodes" in ebbtide("salvage", cluster="cluster.json").stderr
+    machines.start(0, 1, 2)
+    await_event("node0", "former_members_remain")
+    assert machines.addresses[3] in Path("node0.log").read_text().splitlines()[-1]
+    machines.stop(0, 3)
+    machines.start(0)
+    await_up("cluster.json", 3)

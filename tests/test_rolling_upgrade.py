@@ -14,7 +14,7 @@ from threading import Event
 
 import numpy as np
 import pytest
-from by_hand import Machines, await_event, await_up
+from by_hand import Machines, await_event, await_up, save
 from callers import Caller
 from faults import SETTINGS, SLOWLY, Job, lasting
 from harness import EXECUTABLE, MODELS, PATIENCE_S, ask, ebbtide, eventually
@@ -148,3 +148,14 @@ def test_no_job_is_lost_or_changes_its_build(node, desk, later):
     machines.start(3)
     await_event("node3", "needs_upgrade")
     restart(machines, 3, later, is_killed=True)
+
+
+def test_a_lone_controller_that_is_reinstalled_with_the_next_release_shuts_nobody_out(node, later):
+    machines = Machines(node, 3, 1)
+    job = save(0, "ada.json")
+    machines.stop(0)
+    machines.wipe(0)
+    machines.start(0, executable=later)
+    await_up("cluster.json", 3)
+    assert ask("verify", job, cluster="ada.json")["copies"] > 0
+    assert "2 of 3 machines are left" in ebbtide("machines", **ADMIN).stdout

@@ -156,7 +156,14 @@ impl Client {
     pub fn salvage(&self, for_good: bool) -> Result<Vec<String>> {
         let nodes = self.credentials()?.addresses.join(",");
         let path = format!("/v1/salvage?nodes={nodes}&for_good={for_good}");
-        self.runtime.block_on(self.link.send(Method::POST, &path, &(), CLIENT_PATIENCE))
+        let salvage = self.link.send(Method::POST, &path, &(), CLIENT_PATIENCE);
+        self.runtime.block_on(salvage).map_err(|error| match error {
+            Error::Unavailable(why) => Error::Unavailable(format!(
+                "{why}; if none of the file's `addresses` is left, put those of the surviving nodes \
+                 into a copy of it, and give that"
+            )),
+            other => other,
+        })
     }
 
     /// After a salvage for good, the last controllers start again and elect one.

@@ -220,6 +220,7 @@ impl Controller {
                 Some(false) if is_drained => _ = self.commit(Command::LiftDrain(address)).await?,
                 _ => {}
             }
+            self.keep_the_version(&beat.member).await?;
             self.commit(Command::Join(beat.member.clone())).await?;
         }
         let seated = |epoch: &&Epoch| epoch.seats.iter().any(|seat| seat.boot == boot);

@@ -43,6 +43,8 @@ pub type Membership = openraft::Membership<NodeId, BasicNode>;
 type Snapshot = SnapshotOf<Types, Image>;
 
 const TERMS_KEPT: usize = 256;
+/// Far more than a voter that is being stopped is still sent.
+const ENTRIES_AFTER_SHRINKING: u64 = 1000;
 
 /// A later release applies the logged ones again, and must come to the same ledger. So a command
 /// keeps its meaning for good, and whatever it takes from its build is written in it.
@@ -255,6 +257,11 @@ impl RaftStateMachine<Types> for Machine {
             return Some(self.get_snapshot_builder().await);
         }
         if self.saving.as_ref().is_some_and(|saving| !saving.is_finished()) {
+            return None;
+        }
+        // Former voters must be able to go back to before the group shrank, if the last ones are lost.
+        let since = |shrunk: u64| self.meta.last_log_id?.index.checked_sub(shrunk);
+        if self.log.shrunk_at().and_then(since).is_some_and(|it| it < ENTRIES_AFTER_SHRINKING) {
             return None;
         }
         // One that was put off may be on the disk by now. A disk that is always slow gets no other.

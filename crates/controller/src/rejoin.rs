@@ -117,6 +117,12 @@ impl RollCall {
         self.heard.keys().cloned().collect()
     }
 
+    /// The nodes that answered, and have been part of a ledger.
+    pub fn remembering(&self) -> Vec<String> {
+        let nodes = self.heard.iter().filter(|(_, status)| status.ledger.is_some());
+        nodes.map(|(address, _)| address.clone()).collect()
+    }
+
     /// The nodes that did not answer.
     pub fn silent(&self) -> Vec<String> {
         let addresses = self.controllers.iter().chain(&self.witnesses);

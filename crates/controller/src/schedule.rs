@@ -231,7 +231,8 @@ impl SoftState {
         {
             return vec![command];
         }
-        let upgrades = self.upgrades.decide(self.detector.now, ledger, self.has_shared_disk);
+        let upgrades =
+            self.upgrades.decide(self.detector.now, ledger, self.has_shared_disk, self.is_unsure);
         if !upgrades.is_empty() {
             return upgrades;
         }

@@ -1,8 +1,9 @@
 //! Upgrading one node at a time: when the cluster takes up a new build, and when a job must.
 
+use super::Controller;
 use super::ledger::{Command, Job, Ledger, Member, State};
 use ebbtide_protocol::timeouts::{BUILD_AWAITED, Ticks};
-use ebbtide_protocol::{Error, JobId, Result};
+use ebbtide_protocol::{Build, Error, JobId, Result, stored};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -15,17 +16,30 @@ pub struct Upgrades {
 
 impl Upgrades {
     /// The nodes of a shared folder never come back, so none is awaited there.
-    pub fn decide(&mut self, now: Ticks, ledger: &Ledger, has_shared_disk: bool) -> Vec<Command> {
+    pub fn decide(
+        &mut self,
+        now: Ticks,
+        ledger: &Ledger,
+        has_shared_disk: bool,
+        is_unsure: bool,
+    ) -> Vec<Command> {
         let may_return = |it: &&Member| it.down_since.is_some() && !has_shared_disk;
         let absent = Vec::from_iter(ledger.members.values().filter(may_return));
-        match self.upgrade(now, ledger, &absent) {
+        match self.upgrade(now, ledger, &absent, is_unsure) {
             Some(upgrade) => vec![upgrade],
             None => self.rebuild(now, ledger, &absent),
         }
     }
 
-    /// A machine that is down would be shut out by it, so it has time to return.
-    fn upgrade(&mut self, now: Ticks, ledger: &Ledger, absent: &[&Member]) -> Option<Command> {
+    /// A machine that is down would be shut out by it, so it has time to return. A ledger that
+    /// `is_unsure` may not even list that machine.
+    fn upgrade(
+        &mut self,
+        now: Ticks,
+        ledger: &Ledger,
+        absent: &[&Member],
+        is_unsure: bool,
+    ) -> Option<Command> {
         let since = self.agreed.take();
         let next = *ledger.up().next()?.builds.first()?;
         let lags = |member: &Member| member.builds.first() != Some(&next);
@@ -33,15 +47,13 @@ impl Upgrades {
             return None;
         }
         let since = *self.agreed.insert(since.unwrap_or(now));
-        let is_awaited = absent.iter().any(|it| lags(it) && !ledger.is_drained(it))
-            && ledger.notices.usual_build(ledger.up()).is_some();
+        let is_awaited = is_unsure || absent.iter().any(|it| lags(it) && !ledger.is_drained(it));
         (!is_awaited || now - since >= BUILD_AWAITED).then_some(Command::Upgrade(next))
     }
 
     fn rebuild(&mut self, now: Ticks, ledger: &Ledger, absent: &[&Member]) -> Vec<Command> {
         let at_hand = || ledger.up().filter(|it| it.runs_jobs() && !ledger.is_drained(it));
-        let own = || Some(at_hand().find_map(|member| member.builds.first())?.id);
-        let Some(usual) = ledger.notices.usual_build(at_hand()).or_else(own) else {
+        let Some(usual) = ledger.notices.usual_build(ledger.members.values()) else {
             self.bereft.clear();
             return Vec::new();
         };
@@ -55,11 +67,34 @@ impl Upgrades {
             }
             let since = *self.bereft.entry(id).or_insert(*earlier.get(&id).unwrap_or(&now));
             let is_gone = !ledger.up().chain(absent.iter().copied()).any(has_it);
-            if matches!(job.state, State::Queued) && (is_gone || now - since >= BUILD_AWAITED) {
+            let is_due = is_gone || !has_work_to_lose(job) || now - since >= BUILD_AWAITED;
+            if matches!(job.state, State::Queued) && is_due {
                 commands.push(Command::Rebuild(id, usual));
             }
         }
         commands
+    }
+}
+
+/// A calibration's work is in its gradients, which must all be of one build.
+fn has_work_to_lose(job: &Job) -> bool {
+    let is_of_a_search = job.search.job.is_some() || job.spec.asked_by.is_some();
+    is_of_a_search || !job.checkpoints.is_empty() || !job.aside.is_empty()
+}
+
+impl Controller {
+    /// A new ledger would take its first member's version, and shut out the machines of the last
+    /// release that it has yet to hear. So it begins with the version that is being spoken.
+    pub(super) async fn keep_the_version(&self, first: &Member) -> Result<()> {
+        let is_new = self.ledger.borrow().notices.build.is_none();
+        if let Some(&own) = first.builds.first()
+            && is_new
+            && own.version > stored::version()
+            && self.check_sure().is_err()
+        {
+            self.commit(Command::Upgrade(Build { version: stored::version(), ..own })).await?;
+        }
+        Ok(())
     }
 }
 

@@ -5,8 +5,10 @@ use bytes::Bytes;
 use ebbtide_controller::ledger::{Applied, Command};
 use ebbtide_controller::{Controller, LeaderRequest};
 use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::timeouts::SEARCH_PATIENCE;
 use ebbtide_protocol::tokens::{Bearer, Grant, Issuer, Revoked};
 use ebbtide_protocol::{Change, Error, Result, Users, wire};
+use tokio::time::timeout;
 
 tokio::task_local!(static BEARER: Bearer);
 
@@ -155,9 +157,15 @@ impl Node {
             self.begin_replacement()?;
         }
         if is_revocation {
+            let (node, revoked) = (self.calls.node()?, controller.revoked());
+            self.revocations.add(revoked.clone(), None)?;
+            let write = tokio::spawn(async move { node.keep_revoked(revoked) });
+            let hung = || Error::unavailable("the leader's disk does not answer");
+            let kept = timeout(SEARCH_PATIENCE, write).await.ok().and_then(Result::ok);
             // Other controllers have it in their logs, and the file is tried again later.
-            let kept = self.keep_revoked(controller.revoked());
-            kept.or_else(|error| if self.voters > 1 { Ok(()) } else { Err(error) })?;
+            if self.voters == 1 {
+                kept.ok_or_else(hung)??;
+            }
         }
         Ok(answer)
     }

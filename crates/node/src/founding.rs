@@ -9,7 +9,8 @@ use ebbtide_controller::ledger::NodeId;
 use ebbtide_controller::{ClusterRecord, Controller, Log, RollCall};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::timeouts::{
-    FOUNDING_GRACE, GREETING_INTERVAL, GREETING_SILENCE, SURVEY_INTERVAL, SURVEY_PATIENCE,
+    ELECTION_PATIENCE, FOUNDING_GRACE, GREETING_INTERVAL, GREETING_SILENCE, SURVEY_INTERVAL,
+    SURVEY_PATIENCE,
 };
 use ebbtide_protocol::tokens::Revoked;
 use futures::future::{join, join_all};
@@ -133,7 +134,7 @@ impl Node {
     /// ledger that this would split. Gives `None` if this node is not the one to found it.
     async fn founders(&self, log: &Log) -> Option<BTreeMap<NodeId, String>> {
         let me = &self.me.address;
-        let (start, mut awaited) = (Instant::now(), String::new());
+        let (start, mut awaited, mut in_the_way) = (Instant::now(), String::new(), String::new());
         let voters = loop {
             let record = self.acquainted_record();
             let is_ours = self.founders.first() == Some(me)
@@ -174,6 +175,14 @@ impl Node {
                     false => tracing::warn!(event = "awaiting_former_members", silent),
                 }
                 awaited = silent;
+            }
+            // If their cluster has a leader, that takes this node in long before.
+            let nodes = survey.remembering().join(", ");
+            if waited > ELECTION_PATIENCE && nodes != in_the_way && !nodes.is_empty() {
+                let advice = "these belong to a cluster that has no leader. Start its controllers, \
+                              or for a new cluster stop these, and start this node again";
+                tracing::warn!(event = "former_members_remain", nodes, advice);
+                in_the_way = nodes;
             }
             sleep(SURVEY_INTERVAL).await;
         };

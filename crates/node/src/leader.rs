@@ -136,6 +136,7 @@ impl Node {
     /// The controllers may all have been replaced while this node was away, so it asks other nodes.
     async fn unknown_leader(&self, born: Instant) -> String {
         sleep(LEADER_PATIENCE / 10).await;
+        let mut awaited = Vec::new();
         loop {
             let (record, slack) = (self.acquainted_record(), self.slack_at_age(born.elapsed()));
             // In a large cluster, a survey by every node would swamp the election that they wait for.
@@ -144,7 +145,14 @@ impl Node {
             let is_lone = self.shared_disk || (self.voters == 1 && record.committed.is_some());
             let mut named = BTreeSet::new();
             if !is_early && !is_lone {
-                named = RollCall::take(&self.calls, record, slack).await.all_controllers();
+                let survey = RollCall::take(&self.calls, record, slack).await;
+                named = survey.all_controllers();
+                let silent =
+                    Vec::from_iter(survey.silent().into_iter().filter(|it| named.contains(it)));
+                if !survey.heard_most() && silent != awaited {
+                    tracing::info!(event = "awaiting_controllers", silent = silent.join(", "));
+                    awaited = silent;
+                }
             }
             let (unusual, round) = (&named - &self.usual_controllers(), SURVEY_PATIENCE * slack);
             if let Some(found) = self.first_to_lead(unusual, round, Backoff::from_now()).await {

@@ -10,7 +10,8 @@ use ebbtide_store::blocking;
 use std::sync::atomic::Ordering::Relaxed;
 
 impl Node {
-    /// A new job gets the cluster's, so that it can use all machines, or failing that, this node's own.
+    /// A new job gets the cluster's, so that it can use all machines. With no machine at hand, it
+    /// gets this node's own.
     pub(super) fn build_for_a_job(&self) -> u32 {
         let roster = &self.known.borrow().roster;
         let usual = roster.notices.usual_build(roster.members.iter());

@@ -1,7 +1,7 @@
 //! Spreading blobs over the nodes' shelves, and reading them back.
 
 use crate::ranking::{USUAL_HOLDERS, extra_copies, ranked};
-use crate::silence::{Unanswered, Watched};
+use crate::silence::{Hurried, Unanswered, Watched};
 use crate::{
     Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Home, Reply, Request, Result, Sections, Zones,
     blocking,
@@ -104,6 +104,10 @@ impl Store {
     /// then a spare, on a node that is.
     pub fn with_spares(&self) -> Self {
         Self { has_spares: true, ..self.clone() }
+    }
+
+    fn hurried(&self) -> Self {
+        Self { peers: Hurried::new(self.peers.clone()), ..self.clone() }
     }
 
     /// Scatters a blob over all the nodes.
@@ -270,9 +274,10 @@ impl Store {
 
     /// Counts the whole copies of the rarest chunk, up to `enough`, by reading them.
     pub async fn copies(&self, chunks: impl Iterator<Item = ChunkId>, enough: usize) -> usize {
+        let hurried = &self.hurried();
         let counts = chunks.map(|id| async move {
             let copies = Copies { required: enough, wanted: enough };
-            self.gather(self.ranked(id), Request::Check(id), copies).await.0.len()
+            hurried.gather(self.ranked(id), Request::Check(id), copies).await.0.len()
         });
         let mut counts = stream::iter(counts.collect::<Vec<_>>()).buffer_unordered(CHUNKS_AT_ONCE);
         let mut least = enough;
@@ -353,6 +358,7 @@ impl Store {
     /// Searches every shelf for a label, which is slow.
     pub async fn find(&self, name: Hash) -> Result<Blob> {
         let (payload, _) = self
+            .hurried()
             .fetch(
                 self.peers
                     .nodes()

@@ -9,10 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Silence is counted in these, so that a pause of this node is not put down to the others.
 const TICK: Duration = Duration::from_secs(1);
+/// A client waits 20 s for an answer, and its request may have to find a leader too.
+const HURRIED_PATIENCE: Duration = Duration::from_secs(8);
 
 /// Since when each node has owed an answer, and given none to any request.
 ///
@@ -86,5 +88,38 @@ impl Peers for Watched {
 
     async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
         self.owed_by(node, self.peers.ask(node, request)).await
+    }
+}
+
+/// The peers of a search that a client waits for. A node that has once been too slow is not asked again.
+pub(crate) struct Hurried {
+    peers: Arc<dyn Peers>,
+    given_up: Mutex<BTreeSet<String>>,
+}
+
+impl Hurried {
+    pub fn new(peers: Arc<dyn Peers>) -> Arc<Self> {
+        Arc::new(Self { peers, given_up: Mutex::default() })
+    }
+}
+
+#[async_trait]
+impl Peers for Hurried {
+    fn nodes(&self) -> BTreeMap<String, bool> {
+        self.peers.nodes()
+    }
+
+    fn slack(&self) -> u32 {
+        self.peers.slack()
+    }
+
+    async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
+        if !self.given_up.lock().unwrap().contains(node)
+            && let Ok(reply) = timeout(HURRIED_PATIENCE, self.peers.ask(node, request)).await
+        {
+            return reply;
+        }
+        self.given_up.lock().unwrap().insert(node.into());
+        Err(Error::Unavailable(format!("node {node} does not answer")))
     }
 }

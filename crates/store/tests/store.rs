@@ -276,6 +276,17 @@ async fn two_copies_of_many_blobs_outlive_most_pairs_of_nodes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn counting_and_searching_wait_for_a_silent_node_for_less_than_a_client_does() {
+    let nodes = Nodes::new(3);
+    let store = nodes.store(0);
+    let blob = store.put(GROUP, content(20 * CHUNK_BYTES), THREE).await.unwrap();
+    *nodes.paused.lock().unwrap() = Some(2);
+    let limit = Duration::from_secs(10);
+    assert_eq!(tokio::time::timeout(limit, store.copies(blob.chunks(), 3)).await, Ok(2));
+    assert!(tokio::time::timeout(limit, store.find(Hash::of(b"none"))).await.unwrap().is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_checkpoints_in_a_row_share_no_pair_beside_a_drained_or_silent_node() {
     let two = Copies { required: 2, wanted: 2 };
     for (out, is_drained) in (0..7).flat_map(|node| [(node, true), (node, false)]) {

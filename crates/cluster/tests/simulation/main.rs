@@ -225,12 +225,6 @@ fn two_of_five_go_on_if_two_stop_beside_one_that_has_crashed() {
     assert_all_pass("two beside a crash", 0..1);
 }
 
-#[test]
-#[should_panic = "the last has no leader"]
-fn the_last_controller_goes_on_though_it_has_missed_a_stop() {
-    assert_all_pass("unlogged stop", 0..1);
-}
-
 fn seeds(default: &str) -> Range<u64> {
     let seeds = std::env::var("EBBTIDE_SEEDS").unwrap_or(default.into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..100");

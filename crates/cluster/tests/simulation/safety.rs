@@ -15,7 +15,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 26] = [
+pub const SCENES: [(&str, fn()); 28] = [
+    ("unlogged stop", the_last_controller_goes_on_though_it_has_missed_a_stop),
+    ("shrunk at a snapshot", former_voters_go_on_though_a_snapshot_was_due),
     ("drains in haste", a_request_right_after_a_drain_or_its_end_is_served),
     ("drained input", an_input_that_only_drained_nodes_have_is_not_lost),
     ("full spares", an_input_with_no_room_for_a_spare_is_told_the_way_out),
@@ -45,8 +47,7 @@ pub const SCENES: [(&str, fn()); 26] = [
 ];
 
 /// Each asks for what would cost more in another story.
-pub const FORGONE: [(&str, fn()); 3] = [
-    ("unlogged stop", the_last_controller_goes_on_though_it_has_missed_a_stop),
+pub const FORGONE: [(&str, fn()); 2] = [
     ("only full spares", an_input_is_taken_though_the_drained_disks_are_full),
     ("two beside a crash", two_of_five_go_on_if_two_stop_beside_one_that_has_crashed),
 ];
@@ -369,6 +370,21 @@ fn the_last_controller_goes_on_though_it_has_missed_a_stop() {
     salvage(&mut storm, &user, 2, true);
     storm.pass(seconds(60));
     assert!(has_leader(&mut storm, &user, 2), "the last has no leader");
+}
+
+/// Raft would take one at the 200th entry, which the seeds put at each entry of the change.
+fn former_voters_go_on_though_a_snapshot_was_due() {
+    let (mut storm, user) = started(3, 3);
+    for listed in 0..188 + chance::below(8) as u64 {
+        crate::keeping::operate(&mut storm, &user, Change::List(1000 + listed));
+    }
+    assert_eq!(stop(&mut storm, 0..2), [0; 0]);
+    storm.relent();
+    storm.hold(Fault::Crash(2));
+    storm.pass(seconds(10));
+    salvage(&mut storm, &user, 0, true);
+    storm.pass(seconds(60));
+    assert!(has_leader(&mut storm, &user, 0), "the former voters have no leader");
 }
 
 fn former_voters_go_on_once_the_last_is_lost() {

@@ -75,10 +75,19 @@ pub struct Notices {
 }
 
 impl Notices {
-    /// The build for a new job, unless none of these machines could run that.
-    pub fn usual_build<'a>(&self, mut all: impl Iterator<Item = &'a super::Member>) -> Option<u32> {
-        let id = self.build?.id;
-        all.any(|it| it.down_since.is_none() && it.runs_jobs() && it.has_build(id)).then_some(id)
+    /// The build for a new job, of those that can start now: the cluster's, or else some machine's own.
+    pub fn usual_build<'a>(&self, all: impl Iterator<Item = &'a Member>) -> Option<u32> {
+        let is_at_hand = |it: &&Member| {
+            it.down_since.is_none() && it.runs_jobs() && !self.drained.contains_key(&it.address)
+        };
+        let (clusters, mut own) = (self.build.map(|build| build.id), None);
+        for member in all.filter(is_at_hand) {
+            if clusters.is_some_and(|id| member.has_build(id)) {
+                return clusters;
+            }
+            own = own.or(member.builds.first().map(|build| build.id));
+        }
+        own
     }
 }
 

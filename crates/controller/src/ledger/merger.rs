@@ -60,6 +60,12 @@ impl<'a> Merger<'a> {
         merged.results.lived = ours.results.lived.max(theirs.results.lived);
         merged.calendar = ours.calendar.after(&theirs.calendar, theirs.stamp);
         merged.members = theirs.members.clone();
+        // No version is given up, and a new ledger's build only stands in for that of the lost one.
+        let standing = |ledger: &&Ledger| {
+            let is_run = |build| ledger.members.values().any(|it| it.builds.contains(&build));
+            ledger.notices.build.map(|build| (build.version, is_run(build)))
+        };
+        merged.notices.build = std::cmp::max_by_key(other, base, standing).notices.build;
         merged.unheard = theirs.unheard.clone();
         merged.results.twins.extend(&other.results.twins);
         for &era in ours.history.eras.keys().chain(theirs.history.eras.keys()) {

@@ -49,7 +49,7 @@ impl Node {
         let is_last = !own.is_displaced
             && left.all(|(_, at)| answers.get(at).is_some_and(|it| standing(it) <= standing(own)))
             && !kin().any(|it| it.supersedes(own))
-            && blocking(|| was_left_by_most(log));
+            && blocking(|| was_needed_by_the_rest(log, &lost));
         is_last.then_some(Move::Alone)
     }
 
@@ -100,16 +100,17 @@ fn standing(voter: &Whereabouts) -> Option<(LogId, bool, NodeId)> {
     voter.log.map(|(id, last)| (last, last.leader_id.node_id == id, id))
 }
 
-/// Whether the log ends with all but a minority stopping, so that it had all that they had agreed on.
-fn was_left_by_most(log: &Log) -> bool {
+/// Whether the log ends with so many voters stopping or down that the `lost` ones which stay are no
+/// majority. They can then have agreed on nothing without one that is left, unless others came back.
+fn was_needed_by_the_rest(log: &Log, lost: &[NodeId]) -> bool {
     log.replay().is_ok_and(|ledger| {
         let leaving = &ledger.notices.leaving;
         let staying =
             ledger.up().filter(|it| !leaving.contains(&it.boot) && !ledger.is_drained(it));
         let staying = Vec::from_iter(staying.map(|member| member.id));
         let voters = log.voters().pop().unwrap_or_default();
-        ledger.up().any(|it| leaving.contains(&it.boot) && voters.contains_key(&it.id))
-            && staying.contains(&log.id())
-            && 2 * staying.len() < voters.len()
+        let has_gone = |it: &&NodeId| ledger.members.contains_key(it) && !staying.contains(it);
+        staying.contains(&log.id())
+            && 2 * lost.iter().filter(|it| !has_gone(it)).count() <= voters.len()
     })
 }

@@ -6,12 +6,13 @@ use crate::storage::until;
 use crate::users::{Plan, STEPS, User, Work, work};
 use crate::world::now;
 use ebbtide_node::Node;
-use ebbtide_protocol::{JobId, Stage};
+use ebbtide_protocol::{Change, JobId, Stage};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 3] = [
+pub const SCENES: [(&str, fn()); 4] = [
+    ("nothing to lose", a_job_with_no_checkpoint_waits_for_no_build),
     ("rolling upgrade", a_job_keeps_its_build_and_its_checkpoints),
     ("build away", a_job_waits_for_its_build_and_in_the_end_starts_again),
     ("upgrade awaits", the_cluster_keeps_its_build_while_a_machine_may_return),
@@ -75,6 +76,24 @@ fn a_job_waits_for_its_build_and_in_the_end_starts_again() {
     until(&mut run.storm, &run.user, job, |status| status.stage == Stage::Saved);
     assert_eq!(run.builds_of(job), if returns { [OLD].into() } else { [OLD, NEW].into() });
     run.check(job, &long);
+}
+
+/// The old build is only on machines that take no jobs, from before or after the submission.
+fn a_job_with_no_checkpoint_waits_for_no_build() {
+    let mut run = Run::new();
+    let drain = |run: &mut Run, machine, undo| {
+        let drain = Change::Drain { address: crate::world::address(machine), undo };
+        crate::keeping::operate(&mut run.storm, &run.user, drain);
+    };
+    run.user.machines = vec![0];
+    (3..MACHINES).for_each(|machine| run.restart(machine, &[NEW]));
+    let is_queued = chance::one_in(2);
+    (0..if is_queued { MACHINES } else { 3 }).for_each(|machine| drain(&mut run, machine, false));
+    let (user, small, start) = (run.user.clone(), work(Plan::Wait, STEPS), now());
+    let job = run.storm.complete("a submission", async move { user.submit(&small).await });
+    (3..MACHINES).for_each(|machine| drain(&mut run, machine, true));
+    until(&mut run.storm, &run.user, job, |status| status.stage == Stage::Saved);
+    assert!(now() - start < AWAITED / 2, "it has waited for its build");
 }
 
 fn the_cluster_keeps_its_build_while_a_machine_may_return() {
