@@ -73,7 +73,7 @@ def site(tmp_path, monkeypatch):
 
 def store(path="a.zarr", name="rain", values=RAIN, **how):
     how = {"chunks": (1, 4), "compressors": None, "dimension_names": "ab", "overwrite": True} | how
-    zarr.open_group(path).create_array(name, data=values, **how)
+    zarr.open_group(path).create_array(name, shape=values.shape, dtype=float, **how)[:] = values
 
 
 @pytest.mark.parametrize(

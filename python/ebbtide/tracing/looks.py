@@ -24,7 +24,7 @@ PREFIX = "looked at "
 # By a short name, each question's wording, and how to answer it.
 QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
     "names": ("the inputs' names", lambda dataset: dataset.names),
-    "sets": ("the sets of observations", lambda dataset: _sets(dataset.names)),
+    "sets": ("the sets among the inputs' names", lambda dataset: _sets(dataset.names)),
     "flipped_axis": ("the direction of the maps' axes", lambda dataset: dataset.flipped_axis()),
     "type": ("the type of", lambda dataset, name: dataset.kind(name).dtype.name),
     "units": ("the units of", lambda dataset, name: getattr(dataset.label(name), "units", None)),

@@ -142,7 +142,7 @@ impl<'a> Archive<'a> {
             match wording {
                 "the type of" => return Ok(self.header(subjects)?.map(|(ty, _)| ty).into()),
                 _ if wording.starts_with("the inputs' names") => return Ok(names.clone().into()),
-                "the sets of observations" => return Ok(sets_among(&names).into()),
+                "the sets among the inputs' names" => return Ok(sets_among(&names).into()),
                 "the levels of" if shape()?.is_some() => requirements::sea_levels(self, first)?,
                 "the orientation of" if let Some(&[rows, columns]) = shape()?.as_deref() => {
                     requirements::north_up(self, first, [rows, columns])?
