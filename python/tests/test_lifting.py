@@ -186,3 +186,17 @@ def test_a_test_of_the_courant_number_runs_on_blocks(gradient, ranks_per_process
     for program in both:
         with pytest.raises(eb.RunError, match=r"too fast.*step 11"):
             gradient(program, inputs | {"limit": 1.1}, **options)
+
+
+def test_an_input_may_be_read_only_for_a_cell_that_no_rank_has(forward):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (24, 40), wet=inputs["wet"])
+        h = grid.read(inputs["wet"])
+        if grid.owner(5, 20) == comm.rank:
+            h = h.at[5 - grid.tile[0].start, 20 - grid.tile[1].start].add(inputs["well"][...])
+        eb.add_misfit(grid.sum(h))
+
+    inputs = {"wet": np.ones((24, 40)), "well": 2.0}
+    inputs["wet"][:, 8:32] = 0
+    assert eb.trace(model, inputs, ranks=4).blocks == "yes"
+    assert forward(model, inputs, ranks=4, interpret=True).misfit == 24 * 16

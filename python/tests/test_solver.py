@@ -178,3 +178,28 @@ def test_small_rows_that_need_too_many_iterations_fail(forward):
     inputs = dict(zip(["k", "held", "b"], PLATES["a penalty of 1e+20"], strict=True))
     with pytest.raises(eb.RunError, match="left some rows unsolved"):
         forward(plate("diagonal", most=5), inputs, ranks=1, interpret=True)
+
+
+@pytest.mark.parametrize("ranks", [1, 4])
+def test_a_solution_may_be_read_on_land(gradient, ranks):
+    def model(comm, inputs, masks_again=False):
+        grid = eb.Grid(comm, (10, 12))
+        wet, k = grid.read_padded(inputs["wet"]), inputs["k"][...]
+        own, sides = grid.interior(wet), [(0, 1), (0, -1), (1, 0), (-1, 0)]
+
+        def apply(t):
+            p = grid.exchange(t)
+            flows = (grid.at(wet, y=y, x=x) * (t - grid.at(p, y=y, x=x)) for y, x in sides)
+            return own * (t + k * sum(flows))
+
+        t = eb.conjugate_gradient(comm, apply, own * grid.read(inputs["start"]))
+        p = grid.exchange(own * t if masks_again else t)
+        eb.add_misfit(grid.difference(p, "centre", "east") ** 2)
+
+    y, x = np.mgrid[:10, :12]
+    inputs = {"wet": 1.0 * (np.hypot(y - 5, x - 4) > 2.5), "start": 1 + np.sin(x + y), "k": 0.7}
+    options = {"wrt": ["k", "start"], "ranks": ranks, "interpret": True}
+    found = gradient(model, inputs, **options)
+    wanted = gradient(lambda *given: model(*given, True), inputs, **options)
+    for name in options["wrt"]:
+        np.testing.assert_allclose(found.gradient[name], wanted.gradient[name], atol=1e-9)

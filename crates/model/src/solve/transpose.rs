@@ -45,7 +45,9 @@ impl Transpose<'_> {
         let of_fixed = select(is_fixed, noise, 0.0);
         let of_fixed = (of_fixed, apply(of_fixed));
         let was_spoilt = is_lone & !b.eq(b);
-        let solution = solve(select(was_spoilt, 0.0, b));
+        // No iteration could remove a cotangent there. One image alone might vanish by chance.
+        let is_empty = is_lone & image.eq(0) & self.probe.sizes().eq(0);
+        let solution = solve(select(was_spoilt | is_empty, 0.0, b));
 
         let (u, _) = normalised(comm, solution);
         let au = apply(u);

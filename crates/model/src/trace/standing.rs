@@ -38,6 +38,11 @@ pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Res
     if has_grid && !matches!(aim, Aim::PlainRanks) {
         job.program.blocks = blocks(job, fewest.as_ref(), retrace)?;
     }
+    if let Blocks::Whole(_) = job.program.blocks {
+        // Blocks run what one rank does, and it may read more, as for a cell that is far inland.
+        let Program { inputs, shaped_by, .. } = job.recorders[0].job.usage().describe();
+        (job.program.inputs, job.program.shaped_by) = (inputs, shaped_by);
+    }
     if let (Aim::Blocks(review), Blocks::Whole(_)) = (aim, &job.program.blocks)
         && let Some(obstacle) = review(&job.program)
     {

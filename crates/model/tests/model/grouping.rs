@@ -239,3 +239,20 @@ fn a_term_that_would_count_a_halo_is_refused() {
         });
     });
 }
+
+#[test]
+fn the_last_faces_of_an_input_that_is_one_short_stay_zero() {
+    let data = data().with("u", &[13, 16], numbers(208)).with("v", &[3, 12, 17], numbers(612));
+    let [alone, grouped] = [1, 3].map(|every| {
+        gradient(4, &data, |comm| {
+            let grid = grid(comm, 1, Some(every));
+            let u = grid.read(&input("u"));
+            let last = grid.time_loop(6, grid.read(&input("x")) * u, |c, n| {
+                let (padded, v) = (grid.exchange(&[c])[0], grid.read_record(&input("v"), n % 3));
+                c + 0.1 * (u * grid.at(padded, 0, -1) + v * grid.at(padded, -1, 0))
+            });
+            add_misfit(last * last);
+        })
+    });
+    assert_result(&grouped, alone.misfit, &alone.gradients["x"].elements);
+}

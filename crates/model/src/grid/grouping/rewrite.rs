@@ -168,7 +168,11 @@ impl Writer<'_> {
                 let (input, record, fill) = &self.found.reads[&inst.outs[0]];
                 let [record, fill] = [record, fill]
                     .map(|x| x.map(|x| x.value().map_or(x, |value| handle(self.name(value)))));
-                self.wide.read_region(input, record, fill.or(Some(harmless(node))))
+                // An input that is one short gives the fill to its last faces too, and those matter.
+                let is_short = !input.shape().ends_with(&self.wide.shape());
+                let rest =
+                    if is_short { Traced::from(false).cast(ty.dtype) } else { harmless(node) };
+                self.wide.read_region(input, record, fill.or(Some(rest)))
             }
             Kind::Work(op) => {
                 let args = inst.args.iter().zip(&node.args).map(|(&given, arg)| match arg {
