@@ -75,6 +75,11 @@ impl Grid {
         self.layout.has_inland
     }
 
+    /// `None` unless the input is the grid's mask. Then, whether it holds just zeros on land.
+    pub(crate) fn zeros_land(&self, input: &crate::Input) -> Option<bool> {
+        self.layout.mask.as_ref().filter(|mask| *mask.0 == *input.name()).map(|mask| mask.1)
+    }
+
     pub(crate) fn periodic(&self) -> [bool; 2] {
         self.periodic
     }

@@ -116,6 +116,8 @@ struct Layout {
     has_inland: bool,
     /// With a mask, the cells that every tiling covers.
     near_water: Option<Vec<bool>>,
+    /// The input that the mask is, and whether that holds just zeros on land.
+    mask: Option<(Arc<str>, bool)>,
 }
 
 #[derive(Clone, Debug)]
@@ -157,6 +159,12 @@ impl Grid {
             call += &format!(", mask {}", wet.identify(shape));
         }
         let layout = trace::memo(blake3::hash(format!("{call} on {ranks}").as_bytes()), || {
+            let mask = match wet {
+                Some(Mask::Input(it)) => {
+                    Some((it.name().into(), it.values().iter().all(|&x| x >= 0.0)))
+                }
+                Some(Mask::Cells(_)) | None => None,
+            };
             let wet = wet.map(Mask::cells);
             trace::with(|recorder| recorder.job.usage().note_grid(shape, wet.as_deref()));
             let frame = |cells| grouping::likely_halo(shape, cells, ranks, &options);
@@ -166,12 +174,13 @@ impl Grid {
                     wet: None,
                     has_inland: false,
                     near_water: None,
+                    mask,
                 };
             };
             let coast = coast::Coast::new(shape, periodic, width, &wet);
             let tiles = coast.cover(ranks, frame(coast.cells()));
             let has_inland = coast.cells() < cells;
-            Layout { tiles, wet: Some(wet.into()), has_inland, near_water: Some(coast.near) }
+            Layout { tiles, wet: Some(wet.into()), has_inland, near_water: Some(coast.near), mask }
         });
         comm.collective(call);
         layout.note_land(shape, comm.rank(), width);

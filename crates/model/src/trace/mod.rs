@@ -6,6 +6,7 @@ mod custom;
 mod floats;
 mod forked;
 mod gist;
+mod land;
 mod lift;
 mod own;
 mod proof;
@@ -78,7 +79,9 @@ impl Trace {
         let mut marks = Vec::new();
         for recorder in &mut recorders {
             let rank = std::mem::take(&mut recorder.builder).finish();
-            program.ranks.push(rank.map_err(|error| Error::Job(error.to_string()))?);
+            let rank = rank.map_err(|error| Error::Job(error.to_string()))?;
+            recorder.zero_on_land = land::zero_on_land(&rank, recorder);
+            program.ranks.push(rank);
             marks.push(std::mem::take(&mut recorder.marks));
         }
         Ok(Self { program, marks, recorders })

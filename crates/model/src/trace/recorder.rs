@@ -29,6 +29,8 @@ pub(crate) struct Recorder {
     pub samples: Vec<(Value, Value, Vec<[usize; 2]>)>,
     /// The numbers of the values that each collection of samples, or of tiles' extremes, made.
     pub collections: Vec<std::ops::Range<u32>>,
+    /// The tiles that the mask has made zero on land. They are found once the trace has ended.
+    pub zero_on_land: rustc_hash::FxHashSet<Value>,
     /// The messages of the model's own checks.
     pub checks: rustc_hash::FxHashSet<Arc<str>>,
     /// The greatest tolerance of the library's solvers, or 0.
@@ -79,6 +81,7 @@ impl Recorder {
             origins: Origins::default(),
             samples: Vec::new(),
             collections: Vec::new(),
+            zero_on_land: Default::default(),
             checks: Default::default(),
             loosest_solve: 0.0,
             rank_tolerance: None,

@@ -93,7 +93,7 @@ pub(in crate::trace) struct Forms<'a> {
     pub tables: &'a Tables,
     pub grid: Option<&'a Grid>,
     pub(super) marks: &'a Marks,
-    recorder: &'a Recorder,
+    pub(super) recorder: &'a Recorder,
     forms: Vec<Option<(u64, Placing)>>,
     /// By value, unless it comes from a loop or a branch.
     pub(super) makers: Vec<Option<&'a Inst>>,

@@ -3,7 +3,8 @@
 //! Each value gets a `Form`: a hash of the formula that makes it, in terms of whole fields, and the
 //! part of that which the rank holds. `rules` is the short list of what keeps a form, and `forms`
 //! follows them through loops and branches. All else has none, and a term with none is not proved.
-//! `pieces` adds whatever can be shown, cell by cell, to be part of an array of the `serial` run.
+//! `pieces` adds whatever can be shown, cell by cell, to be part of an array of the `serial` run, and
+//! `gauges` what is the rank's part of a table of all the gauges.
 //! `effects` then sets what the ranks do against what one rank does.
 //!
 //! That much is what a block can run. If it does not suffice, the proof is tried again with the rules
@@ -14,6 +15,7 @@ mod cuts;
 mod effects;
 mod extremes;
 mod forms;
+mod gauges;
 mod lines;
 mod meshes;
 mod pieces;

@@ -2,6 +2,7 @@
 
 use super::Share;
 use super::forms::{Form, Forms, Layout, Part};
+use super::gauges::{of_elements, of_wholes};
 use super::within::Placing;
 use crate::Tile;
 use crate::trace::terms::hash;
@@ -75,7 +76,9 @@ impl Forms<'_> {
     pub(super) fn operand(&self, value: Value, layout: Layout) -> Option<u64> {
         let fits =
             |form: &Form| form.layout.and(layout).is_some_and(|x| x.divided() == layout.divided());
-        let form = self.of(value).filter(fits).or_else(|| self.cut_to_tile(value).filter(fits))?;
+        // The part of one gauge is also flat, but would not be so on one rank.
+        let form = self.cut_to_gauges(value, layout).or(self.of(value).filter(fits));
+        let form = form.or_else(|| self.cut_to_tile(value).filter(fits))?;
         Some(hash((form.formula, self.extents(value, layout))))
     }
 
@@ -129,7 +132,9 @@ impl Forms<'_> {
             }
             Gauges { share, .. } => share,
             Field { pad: 0, is_zero_on_land, .. }
-                if is_zero_on_land || !self.grid?.has_inland() =>
+                if is_zero_on_land
+                    || !self.grid?.has_inland()
+                    || self.recorder.zero_on_land.contains(&value) =>
             {
                 Share { own: 1, all: self.grid?.tiles().len() }
             }
@@ -183,13 +188,14 @@ impl Forms<'_> {
     }
 
     /// An input is indexed by a read of the sorted indices, and then by such a gather.
-    pub(super) fn takes_all_in_order(&self, Inst { op, args, .. }: &Inst) -> bool {
-        let Op::Gather { axis } = *op else { return false };
+    pub(super) fn takes_all_in_order(&self, inst: &Inst) -> bool {
         // The lift holds a flat array without its last axes.
-        let is_flat = self.of(args[0]).is_some_and(|form| form.layout == Whole { flat: 2 });
-        if self.cuts.is_none() && (is_flat || self.grid.is_none()) {
-            return false;
-        }
+        let is_flat = || self.of(inst.args[0]).is_some_and(|x| x.layout == Whole { flat: 2 });
+        self.gathers_in_order(inst) && (self.cuts.is_some() || !is_flat() && self.grid.is_some())
+    }
+
+    pub(super) fn gathers_in_order(&self, Inst { op, args, .. }: &Inst) -> bool {
+        let Op::Gather { axis } = *op else { return false };
         let extent = self.shape(args[0])[axis];
         let is_in_order = |all: &[f64]| all.iter().map(|&index| index as usize).eq(0..extent);
         self.shape(args[1]) == [extent] && self.numbers[args[1].0 as usize].is_some_and(is_in_order)
@@ -257,12 +263,12 @@ impl Forms<'_> {
                 if let Some(layout @ Whole { .. }) = self.joined(&inst.args) =>
             {
                 let args = Vec::from_iter(inst.args.iter().map(|&x| Some(self.of(x)?.formula)));
-                Some(Form { formula: hash((inst.op.name(), self.tables[out].dtype, args)), layout })
+                Some(Form { formula: of_elements(&inst.op, self.tables[out].dtype, args), layout })
             }
             op if let Some(args) =
                 inst.args.iter().map(|&x| self.whole(x)).collect::<Option<Vec<_>>>() =>
             {
-                whole(hash((format!("{op:?}"), args)))
+                whole(of_wholes(op, args))
             }
             _ => self.cell_by_cell(inst),
         }
@@ -286,7 +292,12 @@ impl Forms<'_> {
         if let Op::Gather { .. } | Op::Scatter { .. } = inst.op {
             index = Some(self.whole(args.remove(1))?);
         }
-        let from = self.joined(&args).filter(|x| x.divided() > 0)?;
+        let at_gauges = || {
+            let mut layouts = args.iter().filter_map(|&x| Some(self.of(x)?.layout));
+            let is_elementwise = matches!(inst.op, Op::Binary(_) | Op::Select);
+            layouts.find(|layout| is_elementwise && matches!(layout, Gauges { .. }))
+        };
+        let from = self.joined(&args).or_else(at_gauges).filter(|x| x.divided() > 0)?;
         let divided = from.divided();
         let held = *args.iter().find(|&&x| self.of(x).is_some_and(|x| x.layout.divided() > 0))?;
         let ((layers, cells), first) =

@@ -144,7 +144,12 @@ fn examine_sums(job: &Trace, fewest: Option<&Trace>, sides_apart: bool) -> Resul
         objections.extend(verdict.objection);
         doubt = doubt.or(verdict.doubt);
         verdict.copies.into_iter().for_each(|x| edits[x.rank.unwrap_or(0)].leave_out(x));
-        verdict.checks.into_iter().for_each(|(x, halo)| edits[x.rank.unwrap_or(0)].check(x, halo));
+        for (entry, halo) in verdict.checks {
+            let rank = entry.rank.unwrap_or(0);
+            if halo || !job.recorders[rank].zero_on_land.contains(&entry.part.value) {
+                edits[rank].check(entry, halo);
+            }
+        }
     }
     if has_serial {
         objections.extend(local_position(ranks, &kinds, &needed));
