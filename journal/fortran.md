@@ -45,6 +45,23 @@ grouped again.
 - gfortran lets a namelist's values run on from `a(2, 1)` along the *last* dimension. Compilers differ,
   so only an array of one dimension may run on.
 
+## Unrolled loops and their slopes
+
+The rule on [the slopes of loops](slopes-of-loops.md) reads a program's loops, and an unrolled one
+is not there. The tracer's own rule missed solvers, and refused runs that had no gradient.
+
+| Option | Why not |
+|---|---|
+| Make every such loop a loop of the program's | Columns leave it in different turns, and a traced counter turns slices into lookups. |
+| Trace one turn again as a loop's body | Reads see through masks and slices, so no set of nodes divides one turn from the next. |
+| Refuse while tracing | It knows neither `wrt` nor which numbers reach the misfit, so it would ask about scratch variables and forward runs. |
+
+So the work is divided. The tracer finds the tests that rest on a real which an earlier turn stored,
+and that end the loop or decide whether a line writes the same elements again. The variables
+concerned then pass once through a loop of one turn, which leaves their numbers as they are and has
+a test of the reals that were compared. The rule judges that loop by `wrt`, and a dead one is never
+emitted. With the word given, nothing is added. None of the other options was built.
+
 ## The comparison with gfortran
 
 A driver that calls the hooks would need the types of all that they touch. Printing the tracer's syntax tree again would share its reader's mistakes. So the user's own text

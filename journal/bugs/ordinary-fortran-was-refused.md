@@ -16,6 +16,8 @@
   of one step.
 - **A FORALL with a plain mask, and `common //`,** were syntax errors to the parser, and are now
   rewritten for it.
+- **An assignment to a variable named `rank`, `type` or the like** was a syntax error. Every
+  assignment's target is now marked for the parser, as in `case_names_of_statements`.
 - **A loop that no turn could leave** was refused even if it never began. It now fails the job only
   if it does.
 

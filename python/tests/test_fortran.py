@@ -497,3 +497,59 @@ def test_the_build_of_a_check_promotes_the_datatypes_of_mpi(tmp_path):
     line = b"      call f(u, MPI_REAL, mpi_real4, mpi_real8)"
     (promoted,) = gfortran._with_promoted_datatypes([line], True, [tmp_path])
     assert promoted == b"      callf(u, mpi_real8, mpi_real8, mpi_real8)"
+
+
+def doubling(folder, **hooks):
+    (folder / "t.f90").write_text(
+        "real(8) :: u = 1, w = 0\ndo k = 1, 4\nu = 2 * u + w\nend do\nend"
+    )
+
+    def model(comm, inputs):
+        own = {name: make() for name, make in hooks.items()}
+        eb.Fortran(folder / "t.f90").run(comm, "t.f90:2", **own)
+
+    return eb.forward(model, {}, ranks=1, interpret=True)
+
+
+def test_the_hook_each_sees_the_counter_of_the_turn_that_it_follows(tmp_path):
+    result = doubling(tmp_path, each=lambda: lambda variables, n: eb.record("k", variables["k"]))
+    assert result.outputs["k"].values.tolist() == [1, 2, 3, 4]
+
+
+def test_the_hooks_of_a_step_may_not_count_on_the_state_of_python(tmp_path):
+    def from_an_iterator():
+        records = iter([1.0, 2.0, 3.0, 4.0])
+        return {"w": lambda variables, n: next(records)}
+
+    def with_memory():
+        def each(variables, n):
+            eb.add_misfit(variables["u"] - kept["u"])
+            kept["u"] = variables["u"]
+
+        kept = {"u": 1.0}
+        return each
+
+    for hooks in {"forcing": from_an_iterator}, {"each": with_memory}:
+        with pytest.raises(eb.TraceError, match="only once"):
+            doubling(tmp_path, **hooks)
+
+
+def test_a_loop_needs_its_slopes_only_for_inputs_that_its_test_rests_on(tmp_path):
+    (tmp_path / "t.f90").write_text(
+        "function root(load)\nreal(8) :: root, load, r(20)\nroot = 2\ndo i = 1, 20\n"
+        "r(i) = root**2 - load\nif (abs(r(i)) < 1d-12) exit\nroot = root - r(i) / (2 * root)\n"
+        "end do\nend"
+    )
+    library = eb.Fortran(tmp_path / "t.f90").library()
+
+    def model(comm, inputs):
+        eb.add_misfit(library("root", inputs["load"]) * inputs["scale"])
+
+    def gradient(wrt, **options):
+        inputs = {"load": 9.0, "scale": 1.0}
+        return eb.gradient(model, inputs, wrt=wrt, ranks=1, **options).gradient[wrt]
+
+    assert gradient("scale") == pytest.approx(3)
+    assert gradient("load", slopes="turns") == pytest.approx(1 / 6)
+    with pytest.raises(eb.Error, match=r'(?s)t\.f90:4.*slopes="turns"'):
+        gradient("load")

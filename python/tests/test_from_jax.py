@@ -227,3 +227,25 @@ def test_a_jitted_function_may_be_wrapped_within_a_step():
     jitted = jax.jit(lambda u: 2 * u)
     result = gradient_of(lambda x: eb.time_loop(lambda u, n: eb.from_jax(jitted)(u), x[...], 2))
     assert result.misfit == pytest.approx(score(4 * X))
+
+
+def test_a_counted_solver_needs_its_slopes():
+    def bisection(x):
+        def halve(_, bounds):
+            middle = sum(bounds) / 2
+            is_low = middle**2 < 2 + x
+            return jnp.where(is_low, middle, bounds[0]), jnp.where(is_low, bounds[1], middle)
+
+        return lax.fori_loop(0, 9, halve, (jnp.zeros(x.shape), jnp.full(x.shape, 2.0)))[0]
+
+    def newton(x):
+        def turn(y, _):
+            return jnp.where(abs(y * y - 2 - x) < 1e-9, y, (y + (2 + x) / y) / 2), y
+
+        return lax.scan(turn, jnp.ones(x.shape), length=9)[0]
+
+    for solver in bisection, newton:
+        with pytest.raises(eb.Error, match='slopes="turns"'):
+            gradient_of(eb.from_jax(solver))
+    result = gradient_of(eb.from_jax(newton, slopes="turns"))
+    assert result.misfit == pytest.approx(score(np.sqrt(2 + X)))

@@ -230,6 +230,10 @@ impl FortranVariables {
         self.0.shape(variable).map_err(TraceError::new_err)
     }
 
+    fn start_afresh(&self) {
+        self.0.start_afresh();
+    }
+
     fn loop_lines(&self) -> PyResult<(String, String)> {
         self.0.loop_lines().map(Into::into).map_err(TraceError::new_err)
     }

@@ -10,11 +10,13 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.errors import InputError
+from ebbtide.tracing.array import asarray
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.control import IS_IN_A_STEP, NOTES, count_of
 from ebbtide.tracing.fortran_copies import Copies
 from ebbtide.tracing.fortran_probe import NOT_COMPARED, PROBE, RUNS_FORTRAN
 from ebbtide.tracing.positions import note_position
+from ebbtide.tracing.side_effects import call_for_all_turns
 
 File = str | os.PathLike[str]
 Hook = Callable[["Variables"], object]
@@ -110,7 +112,8 @@ class Fortran:
             token = IS_IN_A_STEP.set(step is not None)
             try:
                 see = probe.watcher(moment, which, variables) if probe else None
-                value = hook(Variables(variables, see, copies), *([] if step is None else [step]))
+                seen = Variables(variables, see, copies)
+                value = hook(seen) if step is None else _for_all_turns(moment, hook, seen, step)
                 if moment == "forcing":
                     copies.give_back(which, value)
                 if probe and moment == "forcing":
@@ -216,6 +219,19 @@ class Variables:
         self._copies.give_back(variable, value)
         if self._see:
             self._see(variable, True)
+
+
+def _for_all_turns(moment: str, hook: StepHook, variables: Variables, step: Any) -> Any:
+    """One call stands for many turns, so it is held to the rules of a loop's body."""
+    values = []
+
+    def call(_: Sequence[Any]) -> list[Any]:
+        variables._variables.start_afresh()
+        values.append(hook(variables, step))
+        return [asarray(values[-1])] if moment == "forcing" and values[-1] is not None else []
+
+    call_for_all_turns(moment, call, (), hook, is_sure=True)
+    return values[0]
 
 
 def _macros(defines: Mapping[str, object]) -> list[str]:

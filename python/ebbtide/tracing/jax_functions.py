@@ -27,7 +27,7 @@ def from_jax(
     """Makes a JAX function callable on traced arrays, in double precision. Its arguments and its
     result may be any pytrees. All that is traced, weights too, must be among the arguments.
 
-    `most` and `slopes` apply to its `lax.while_loop`s, as they do to an `eb.while_loop`.
+    `most` applies to its `lax.while_loop`s, and `slopes` to all its loops, as for `eb.while_loop`.
     """
     if slopes not in (None, "turns"):
         raise ValueError(f'`slopes` can only be "turns", not {slopes!r}')
@@ -91,6 +91,19 @@ def _needed(jaxpr: Any) -> list[Any]:
             wanted.update(map(id, equation.invars))
             equations.append(equation)
     return equations[::-1]
+
+
+def _tests(jaxpr: Any) -> bool:
+    """Whether it compares reals, or takes their signs, at any depth."""
+
+    def holds(equation: Any) -> bool:
+        parts = (y for x in equation.params.values() for y in (x if type(x) is tuple else [x]))
+        is_a_test = equation.primitive.name in ("lt", "le", "gt", "ge", "eq", "ne", "sign")
+        return (is_a_test and equation.invars[0].aval.dtype.kind == "f") or any(
+            _tests(part) for part in parts if hasattr(part, "eqns")
+        )
+
+    return any(map(holds, jaxpr.eqns))
 
 
 def _as_function(equation: Any) -> Callable[..., Any]:
@@ -193,13 +206,36 @@ class _Follower:
         self, x: list[Any], jaxpr: Any, length: int, reverse: bool, num_consts: int, num_carry: int
     ) -> Any:
         fixed, carried = num_consts, num_carry
-        carry, rows = x[fixed : fixed + carried], {}
+        carry, rows = x[fixed : fixed + carried], dict[int, list[Any]]()
+        may_solve = length > 1 and not self.means_turns and not self.is_in_a_rule and _tests(jaxpr)
         for i in range(length)[:: -1 if reverse else 1]:
-            found = self.run(jaxpr, [*x[:fixed], *carry, *(a[i] for a in x[fixed + carried :])])
+            given = [*x[:fixed], *carry, *(a[i] for a in x[fixed + carried :])]
+            if may_solve and len(rows) == length - 1:
+                found = self._as_a_loop(jaxpr, given, range(fixed, fixed + carried))
+            else:
+                found = self.run(jaxpr, given)
             carry, rows[i] = found[:carried], [*map(_operand, found[carried:])]
         if not length:
             return [*carry, *(np.zeros((0, *a.shape), a.dtype) for a in jaxpr.out_avals[carried:])]
         return [*carry, *map(np.stack, zip(*(rows[i] for i in range(length)), strict=True))]
+
+    def _as_a_loop(self, jaxpr: Any, given: list[Any], carry: range) -> list[Any]:
+        """One turn of a scan as a loop of the program's, for the rule on slopes to judge."""
+        places = [at for at in carry if _is_traced(given[at])]
+        rows = [i for i, a in enumerate(jaxpr.out_avals) if str(a.dtype) in TYPES]
+        rows = [i for i in rows if i >= len(carry) or carry[i] not in places]
+        results = [at - carry.start for at in places] + rows
+        found: list[Any] = []
+
+        def body(state: Any, _: Any) -> list[Any]:
+            found[:] = self.run(jaxpr, _with(given, places, state[: len(places)]))
+            return [_traced(found[i]) for i in results]
+
+        start = [given[at] for at in places]
+        start += [_traced(np.zeros(a.shape, a.dtype)) for a in (jaxpr.out_avals[i] for i in rows)]
+        last = _native.while_loop(1, start, lambda state, turn: (turn < 1, state), body, False)
+        ends = [y if _is_traced(found[i]) else found[i] for i, y in zip(results, last, strict=True)]
+        return _with(found, results, ends)
 
     def _cond(self, x: list[Any], branches: Any, branches_platforms: Any = None) -> Any:
         """The platform is among the operands, as the index that JAX has worked out."""

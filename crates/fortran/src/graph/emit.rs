@@ -56,6 +56,17 @@ impl Graph {
         self.note(leaf.array().expect("it is a leaf"), traced);
     }
 
+    /// For what the model gives, which may first be needed within a block.
+    pub fn bind_for_good(&self, leaf: &Node, traced: Traced) {
+        leaf.array().expect("it is a leaf").emitted.set(Some((traced, 0)));
+    }
+
+    /// Makes the open block emit anew all that it needs.
+    pub fn restart_block(&self) {
+        self.last_block.set(self.last_block.get() + 1);
+        *self.blocks.borrow_mut().last_mut().expect("one is open") = self.last_block.get();
+    }
+
     fn note(&self, array: &Array, traced: Traced) {
         array.emitted.set(Some((traced, self.blocks.borrow().last().copied().unwrap_or(0))));
     }
@@ -141,6 +152,7 @@ impl Graph {
         match &array.op {
             Op::Known | Op::Leaf => unreachable!("a leaf is bound before it is used"),
             Op::Checked | Op::Within(_) | Op::Doubted => x(0),
+            Op::Steered => super::iteration::steered(x(0), x(1)),
             Op::Unary(f) => x(0).unary(*f),
             Op::Binary(Binary::Pow) => x(0).pow(x(1)),
             Op::Binary(f) => x(0).binary(*f, x(1)),

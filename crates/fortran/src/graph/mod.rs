@@ -7,6 +7,7 @@
 mod axes;
 mod elementwise;
 mod emit;
+mod iteration;
 mod masks;
 mod moves;
 mod unset;
@@ -14,6 +15,7 @@ mod unset;
 pub use axes::*;
 pub use elementwise::Function;
 pub use emit::Effect;
+pub use iteration::Turns;
 pub use masks::Mask;
 pub use moves::{Pick, Place};
 pub use unset::is_mark;
@@ -57,6 +59,8 @@ enum Op {
     Within(u64),
     /// The first argument, which is unset where the second says. The third is a known bound on that.
     Doubted,
+    /// The first argument, which tests of the second steer in an unrolled loop.
+    Steered,
     Take(Rc<[(Axis, Pick)]>),
     /// The first argument, with each of the others put in its place.
     Assemble(Rc<[Vec<Place>]>),
@@ -206,7 +210,7 @@ impl Node {
         self.choice().filter(|_| self.choices() > 1)
     }
 
-    fn choice(&self) -> Option<(Mask, &Self, &Self)> {
+    pub fn choice(&self) -> Option<(Mask, &Self, &Self)> {
         match self.array()? {
             Array { op: Op::Choice(mask), args, .. } => Some((*mask, &args[1], &args[2])),
             _ => None,

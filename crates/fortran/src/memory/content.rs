@@ -127,7 +127,7 @@ impl Content {
         Self { base, patches: Vec::new(), points: FxHashMap::default() }
     }
 
-    pub fn map(&mut self, f: impl Fn(&Node) -> Node) {
+    pub fn map(&mut self, mut f: impl FnMut(&Node) -> Node) {
         self.base = f(&self.base);
         self.patches.iter_mut().for_each(|(_, node)| *node = f(node));
     }

@@ -13,12 +13,13 @@ pub use view::*;
 
 use crate::graph::{Axes, Axis, Effect, Graph, Mask, Node, Shape};
 use crate::halt::{Halt, refuse};
-use crate::read::syntax::{Name, Text};
+use crate::read::syntax::{Name, Site, Text};
 use content::{Content, Frame};
-use ebbtide_model::{Binary, Reduction, Unary};
-use rustc_hash::FxHashMap;
+use ebbtide_model::{Binary, DType, Reduction, Unary};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
 use std::rc::Rc;
 
 const MOST_ACCESSES: usize = 1 << 22;
@@ -90,6 +91,18 @@ pub struct Access {
     pub touch: Touch,
 }
 
+/// A write of reals, while a loop is watched.
+#[derive(Clone)]
+pub struct Written {
+    pub store: Rc<Store>,
+    /// A hash of which they are, whatever the lanes that ran over them.
+    pub elements: u64,
+    pub mask: Mask,
+    /// Unless it is a known array.
+    pub value: Option<Node>,
+    pub site: Site,
+}
+
 #[derive(Clone)]
 pub struct Lane {
     pub axis: Axis,
@@ -115,6 +128,7 @@ pub struct Trial {
     log: usize,
     undo: usize,
     effects: usize,
+    writes: usize,
 }
 
 pub struct Memory {
@@ -128,6 +142,9 @@ pub struct Memory {
     log: RefCell<Vec<Access>>,
     undo: RefCell<Vec<Undo>>,
     effects: RefCell<Vec<Effect>>,
+    writes: RefCell<Vec<Written>>,
+    /// How many loops want the writes.
+    watchers: Cell<usize>,
     /// The buffers of messages that are on their way, by their requests.
     pub in_flight: RefCell<Vec<(i64, Rc<Store>, Key)>>,
     is_apart: Cell<bool>,
@@ -150,6 +167,11 @@ impl Store {
 
     fn frame<'a>(&'a self, graph: &'a Graph) -> Frame<'a> {
         Frame { graph, shape: &self.shape, own_lanes: &self.birth.lanes, care: Mask::ALWAYS }
+    }
+
+    /// Puts other nodes of the same numbers in the place of those that it holds.
+    pub fn rewrite(&self, f: impl FnMut(&Node) -> Node) {
+        self.content.borrow_mut().map(f);
     }
 
     /// A read that is not logged. It is right wherever `care` holds.
@@ -185,6 +207,8 @@ impl Memory {
             log,
             undo,
             effects,
+            writes: RefCell::default(),
+            watchers: 0.into(),
             in_flight,
             is_apart,
             oldest_changed: u64::MAX.into(),
@@ -269,6 +293,7 @@ impl Memory {
 
     fn change(&self, store: &Rc<Store>, key: &[Part], value: &Node, mask: Mask, touch: Touch) {
         self.prepare(store, key, mask, touch);
+        self.note_write(store, key, value, mask);
         store.content.borrow_mut().write(
             store.frame(&self.graph),
             key,
@@ -289,7 +314,44 @@ impl Memory {
         }
         let terms = self.require_set(&added(Node::Number(0.0, old.dtype())));
         self.prepare(store, key, mask, touch);
+        self.note_write(store, key, &terms, mask);
         store.content.borrow_mut().add_at(store.frame(graph), key, &terms, mask);
+    }
+
+    fn note_write(&self, store: &Rc<Store>, key: &[Part], value: &Node, mask: Mask) {
+        if self.watchers.get() > 0 && value.dtype() == DType::Float {
+            let ends = SmallVec::<[_; 4]>::from_iter(key.iter().map(Part::ends));
+            self.writes.borrow_mut().push(Written {
+                store: store.clone(),
+                elements: FxBuildHasher.hash_one(ends),
+                mask,
+                value: (!value.is_known() || value.axes().is_empty()).then(|| value.clone()),
+                site: self.graph.site.borrow().clone(),
+            });
+        }
+    }
+
+    /// Gives the number of the next write.
+    pub fn watch_writes(&self) -> usize {
+        self.watchers.set(self.watchers.get() + 1);
+        self.writes.borrow().len()
+    }
+
+    /// Those from this number on, and the number of the next.
+    pub fn writes_since(&self, first: usize) -> (Vec<Written>, usize) {
+        let mut writes = self.writes.borrow_mut();
+        let since = if self.watchers.get() > 1 {
+            writes[first..].to_vec()
+        } else {
+            writes.split_off(first)
+        };
+        (since, writes.len())
+    }
+
+    pub fn stop_watching(&self) {
+        if self.watchers.replace(self.watchers.get() - 1) == 1 {
+            self.writes.take();
+        }
     }
 
     fn prepare(&self, store: &Rc<Store>, key: &[Part], mask: Mask, touch: Touch) {
@@ -366,8 +428,8 @@ impl Memory {
             graph.choose(self.mask.get(), term, idle)
         };
         let f = match (kind, idle.dtype()) {
-            (Reduction::Min, ebbtide_model::DType::Bool) => Binary::And,
-            (Reduction::Max, ebbtide_model::DType::Bool) => Binary::Or,
+            (Reduction::Min, DType::Bool) => Binary::And,
+            (Reduction::Max, DType::Bool) => Binary::Or,
             (Reduction::Min, _) => Binary::Min,
             (Reduction::Max, _) => Binary::Max,
             (Reduction::Sum, _) => Binary::Add,
@@ -484,6 +546,7 @@ impl Memory {
             log: self.log.borrow().len(),
             undo: self.undo.borrow().len(),
             effects: self.effects.borrow().len(),
+            writes: self.writes.borrow().len(),
         };
         self.trials.borrow_mut().push(trial.began);
         trial
@@ -507,6 +570,7 @@ impl Memory {
         }
         self.log.borrow_mut().truncate(trial.log);
         self.effects.borrow_mut().truncate(trial.effects);
+        self.writes.borrow_mut().truncate(trial.writes);
         self.mask.set(trial.mask);
         self.keep(trial);
     }

@@ -15,6 +15,8 @@ const FIXED_COLUMNS: usize = 72;
 /// It is longer than a source's own names may be.
 pub(super) const BLANK_COMMON: &str =
     "the_block_of_common_that_has_no_name_of_its_own_and_is_called_blank";
+/// It stands before the name that an assignment sets.
+pub(super) const TARGET: &str = "target_of_an_assignment__";
 pub(super) const MPI_CONSTANTS: &str = include_str!("mpif.h");
 
 #[derive(Default)]
@@ -152,6 +154,7 @@ impl Lines {
     fn add_statement(&mut self, site: &Site, statement: &str) {
         let (label, rest) = labelled(statement);
         let rest = &with_blank_common_named(with_plain_forall_mask(self.without_end_label(rest)));
+        let rest = &with_target_marked(rest);
         let Some(label) = label.filter(|_| !rest.starts_with("format('")) else {
             return self.push(site, if label.is_some() { statement } else { rest });
         };
@@ -191,6 +194,41 @@ impl Lines {
             self.sites.push(site.clone());
         }
     }
+}
+
+/// What follows the parenthesis with which `text` begins, if it does.
+fn after_parenthesis(text: &str) -> Option<&str> {
+    let mut depth = 0;
+    let end = text.strip_prefix('(').and(text.find(|c| {
+        depth += i32::from(c == '(') - i32::from(c == ')');
+        depth == 0
+    }))?;
+    Some(text[end + 1..].trim_start())
+}
+
+/// Fortran has no reserved words, but the parser takes the `rank` of `rank(2) = 1` for a statement's.
+fn with_target_marked(statement: &str) -> String {
+    fn after_name(text: &str) -> &str {
+        text.trim_start().trim_start_matches(is_in_name).trim_start()
+    }
+    let mut start = statement;
+    while start.starts_with(|c: char| c.is_ascii_alphabetic()) {
+        let mut rest = after_name(start);
+        while let Some(next) = after_parenthesis(rest).or(rest.strip_prefix('%').map(after_name)) {
+            rest = next;
+        }
+        if rest.starts_with('=') {
+            return format!("{} {TARGET}{start}", &statement[..statement.len() - start.len()])
+                .trim()
+                .into();
+        } else if !["if", "where", "forall"]
+            .contains(&start.split([' ', '(']).next().unwrap_or_default())
+        {
+            break;
+        }
+        start = after_parenthesis(after_name(start)).unwrap_or_default();
+    }
+    statement.into()
 }
 
 /// The parser takes only an operation as the mask of a FORALL.

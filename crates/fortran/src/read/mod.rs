@@ -175,7 +175,7 @@ impl<'a> Reader<'a> {
 
     /// Without blanks.
     fn word(&self, node: Node) -> Name {
-        self.text(node).replace([' ', '\n'], "").into()
+        self.text(node).trim_start_matches(lines::TARGET).replace([' ', '\n'], "").into()
     }
 
     fn site(&self, node: Node) -> Site {

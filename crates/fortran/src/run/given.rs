@@ -149,7 +149,7 @@ impl Machine {
         let node = match given {
             Given::Traced(x) => {
                 let leaf = graph.leaf(&axes, x.dtype(), x.dtype() == DType::Float);
-                graph.bind(&leaf, *x);
+                graph.bind_for_good(&leaf, *x);
                 leaf
             }
             Given::Known { dtype, elements, .. } => graph.known(&axes, *dtype, elements.to_vec()),

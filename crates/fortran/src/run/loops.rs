@@ -3,7 +3,7 @@
 
 use super::Machine;
 use super::arithmetic::Numbers;
-use super::names::Entity;
+use super::iterations::Watch;
 use crate::graph::{Mask, Node};
 use crate::halt::{Halt, refuse, require};
 use crate::memory::{Numeric, Type, View};
@@ -146,7 +146,7 @@ impl Machine {
             if let (Some(end), true) =
                 (value_in(&first.node, &count).number(), self.memory.lanes().is_empty())
                 && has_jumps()
-                && !self.uses_counter(each, control, false)
+                && !uses_counter(each, control)
             {
                 let now = || self.load(&counter).numbers();
                 self.set_integer(&counter, first.node);
@@ -162,7 +162,7 @@ impl Machine {
                     )
                 });
             }
-            self.in_order(each, control, turns, &turn);
+            self.in_order(turns, &turn);
         }
         if self.mask() != Mask::NEVER {
             self.set_integer(&counter, value_in(&first.node, &count));
@@ -210,32 +210,15 @@ impl Machine {
         self.stated_most().unwrap_or_else(|| refuse!("how many turns this loop takes depends on the model's state, so give the `most` that it may take"))
     }
 
-    /// Whether the counter is in a subscript, or else in any argument.
-    fn uses_counter(&self, each: &Loop, control: &Control, only_subscripts: bool) -> bool {
-        let has_counter = |argument: &Argument| {
-            argument.value.any_path(&mut |path| path[0].name == control.counter)
-        };
-        let is_array =
-            |path: &Path| matches!(self.entity(&path[0].name, true), Some(Entity::Variable(_)));
-        let mut uses = |path: &Path| {
-            arguments_of(path).any(has_counter)
-                && (!only_subscripts || path.len() > 1 || is_array(path))
-        };
-        any_statement(&each.body, &mut |statement| statement.action.any_path(&mut uses))
-    }
-
-    fn in_order(&self, each: &Loop, control: &Control, turns: i64, turn: &dyn Fn(&Node)) {
-        let (entry, since, mut is_search) = (self.mask(), self.jumps.borrow().len(), None);
+    fn in_order(&self, turns: i64, turn: &dyn Fn(&Node)) {
+        let (entry, since, mut watch) =
+            (self.mask(), self.jumps.borrow().len(), self.watch_turns());
         for index in 0..turns {
             if self.graph().is_dead(self.mask()) {
                 break;
             }
-            if self.mask() != entry
-                && !*is_search.get_or_insert_with(|| self.uses_counter(each, control, true))
-            {
-                self.require_slopes(entry);
-            }
             turn(&index.into());
+            watch.iter_mut().for_each(Watch::end_turn);
             self.gather_jumps(entry, since);
         }
     }
@@ -263,15 +246,6 @@ impl Machine {
         self.memory.mask.set(rest);
     }
 
-    fn require_slopes(&self, entry: Mask) {
-        require!(
-            self.options.means_turns
-                || !self.graph().traced_tests(self.mask(), entry).iter().any(Node::rests_on_reals),
-            "this iteration ends by a test of traced reals, so it has the slopes of the turns that it takes. \
-             Those are not the slopes of its equation if it starts near its answer. If you mean them, give `slopes=\"turns\"`"
-        );
-    }
-
     /// For a loop without a count that is unrolled under masks, whether to trace another turn.
     pub(super) fn goes_on(&self, entry: Mask, traced_turns: &mut u64) -> bool {
         self.count_statement();
@@ -280,7 +254,6 @@ impl Machine {
         } else if self.graph().traced_tests(self.mask(), entry).is_empty() {
             return true;
         }
-        self.require_slopes(entry);
         let most = self.require_most();
         *traced_turns += 1;
         if *traced_turns > most {
@@ -304,6 +277,7 @@ impl Machine {
         };
         let since = self.jumps.borrow().len();
         test();
+        let mut watch = self.watch_turns();
         while !graph.is_dead(self.mask()) {
             if self.memory.lanes().is_empty() && !graph.traced_tests(self.mask(), entry).is_empty()
             {
@@ -312,6 +286,7 @@ impl Machine {
                 return;
             }
             turn();
+            watch.iter_mut().for_each(Watch::end_turn);
             self.gather_jumps(entry, since);
         }
     }
@@ -373,4 +348,13 @@ impl Machine {
             Ok(()) => self.memory.keep(&trial),
         }
     }
+}
+
+/// Whether the counter is in any subscript or argument.
+fn uses_counter(each: &Loop, control: &Control) -> bool {
+    let has_counter =
+        |argument: &Argument| argument.value.any_path(&mut |path| path[0].name == control.counter);
+    any_statement(&each.body, &mut |statement| {
+        statement.action.any_path(&mut |path| arguments_of(path).any(has_counter))
+    })
 }

@@ -14,6 +14,7 @@ mod given;
 mod indices;
 mod input;
 mod intrinsics;
+mod iterations;
 mod library;
 mod loops;
 mod mpi;

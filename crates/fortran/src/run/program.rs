@@ -134,6 +134,12 @@ impl Variables {
         })
     }
 
+    /// Within the hook of a turn, lets it be called again and make the same instructions.
+    pub fn start_afresh(&self) {
+        let machine = self.0.upgrade().filter(|it| it.progress().may_set.get() == Some(false));
+        machine.iter().for_each(|machine| machine.graph().restart_block());
+    }
+
     /// The first line within the time loop, and its last, once it has been reached.
     pub fn loop_lines(&self) -> Result<[String; 2], String> {
         self.with(false, |machine| {
@@ -223,7 +229,8 @@ impl Machine {
         let progress = self.progress();
         self.graph().perform(&self.memory.take_effects(None));
         let outer = progress.may_set.replace(Some(may_set));
-        let given = (progress.hooks)(moment, &progress.variables);
+        let call = || (progress.hooks)(moment, &progress.variables);
+        let given = if may_set { call() } else { self.graph().in_block(call) };
         progress.may_set.set(outer);
         given
     }
@@ -287,16 +294,19 @@ impl Machine {
                 self.force(name, is_real.then_some(&number));
             }
             self.turn(each);
-            if self.mask() != Mask::NEVER {
-                count(&graph.binary(Binary::Add, &number, &1.into()));
-                test();
-            }
-            let goes_on = graph.test(self.mask());
+            let stays = self.mask();
             self.rejoin(since, |jump| each.is_left_by(jump));
             require!(self.jumps.borrow().len() == since, "only EXIT can leave a time loop");
             if is_real && program.watches_turns {
                 self.watch(&number);
             }
+            let all = self.memory.mask.replace(stays);
+            if stays != Mask::NEVER {
+                count(&graph.binary(Binary::Add, &number, &1.into()));
+                test();
+            }
+            let goes_on = graph.test(self.memory.mask.replace(all));
+            self.jumps.borrow_mut().truncate(since);
             goes_on
         };
         let require_more = |goes_on: &Node, reason: &str| {

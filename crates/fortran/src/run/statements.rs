@@ -4,6 +4,7 @@
 use super::Machine;
 use super::calls::Actual;
 use super::expressions::Value;
+use super::iterations::Watch;
 use super::names::{Entity, Scope};
 use crate::graph::{Mask, Shape};
 use crate::halt::{Halt, refuse, require};
@@ -18,6 +19,8 @@ impl Machine {
         let (graph, entry, since) = (self.graph(), self.mask(), self.jumps.borrow().len());
         // What goes on after a statement from which a GOTO has led back, by the next one's place.
         let (mut at, mut waiting, mut turns) = (0, Vec::<(usize, Mask)>::new(), 0);
+        let has_label = body.iter().any(|statement| matches!(statement.action, Action::Label(_)));
+        let mut watch = has_label.then(|| self.watch_turns()).flatten();
         loop {
             for (_, mask) in waiting.extract_if(.., |(place, _)| *place == at) {
                 self.memory.mask.set(graph.or(self.mask(), mask));
@@ -33,6 +36,7 @@ impl Machine {
                 waiting.push((at, self.memory.mask.replace(Mask::NEVER)));
                 self.rejoin(since, |jump| *jump == Jump::To(label));
                 self.go_to(&body[place].site);
+                watch.iter_mut().for_each(Watch::end_turn);
                 if self.goes_on(entry, &mut turns) {
                     at = place;
                 }

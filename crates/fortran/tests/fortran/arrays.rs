@@ -172,7 +172,7 @@ impl Writer {
         let leave = self.one_of(&["exit", "exit rows", "cycle rows", "cycle"]);
         let head = self.one_of(&["do i = 1, 6", "do i = 6, depth(j) + 1, -1", "do i = j, 1, -2"]);
         let test = self.one_of(&["a(i, j) > 0.#1d0", "wet(i) .and. j > #", "s < -0.#1d0"]);
-        let body = self.one_of(&["s = s / 2 + a(i, j)", "u(i + j) = r(i) / 2", "p(i) = s"]);
+        let body = self.one_of(&["s = s / 2 + a(i, j)", "u(i + j) = r(i) / 2", "p(i) = s - u(j)"]);
         let name = format!("rows{}", self.0.u32(..));
         format!("rows: do j = 1, 6\n{head}\nif ({test}) {leave}\n{body}\nend do\nend do rows")
             .replace("rows", &name)

@@ -458,3 +458,11 @@ subroutine case_loop_not_begun(x, y)
     y(1) = 2 * y(1)
   end do
 end
+
+subroutine case_names_of_statements(x, y)
+  real(8) :: x(64), y(400), rank(2), type(2), open(2), close, use, common, where(2)
+  rank(1) = x(1); type(2) = x(2); open = x(3); close = x(4); use = x(5); common = x(6)
+  if (close > -2) rank(2) = use
+  where (open > -2) where(:) = rank
+  y(1:9) = [rank, type(2), open, close, common, where]
+end

@@ -78,6 +78,57 @@ fn each_danger_is_refused_at_its_line() {
 }
 
 #[test]
+fn a_loop_needs_its_slopes_if_a_test_of_its_state_ends_it_or_skips_a_turn() {
+    let ask = |body: &str, mode| {
+        let text = format!(
+            "subroutine f(x, y); real(8) :: x(64), y(400), t, r, low, h(21); logical :: done
+            t = 2; low = 0; h = 2; k = 1; done = .false.; n = 20\n{}\ny(1) = t + h(k); end",
+            body.replace("RESIDUAL", "r = t * t - 4 - x(1)").replace("STEP", "t - r / (2 * t)")
+        );
+        let source = Arc::new(Source::parse("t.f90", text, &Reading::default()).unwrap());
+        let options = Options { most: vec![(String::new(), 20)], ..Options::default() };
+        run_case(&source, &options, "f", mode).map(drop).map_err(|message| {
+            assert!(
+                message.contains("slopes=\"turns\"") && message.contains("t.f90:3"),
+                "{message}"
+            )
+        })
+    };
+    let solvers = [
+        "do i = 1, n; RESIDUAL; h(i + 1) = r; if (abs(r) < 1d-9) exit; t = STEP; end do",
+        "do k = 1, n; r = h(k)**2 - 4 - x(1); if (abs(r) < 1d-9) exit; h(k + 1) = h(k) - r / 4; end do",
+        "do i = 1, n; RESIDUAL; if (abs(r) > 1d-9) t = STEP; end do",
+        "do i = 1, 5; RESIDUAL; t = merge(t, STEP, abs(r) < 1d-9); end do",
+        "do i = 1, n; if (done) cycle; RESIDUAL; done = abs(r) < 1d-9; t = STEP; end do",
+        "do i = 1, n; r = (low + t) / 2; if (r * r > 2 + x(1)) then; t = r; else; low = r; end if; end do",
+        "do i = 1, n; do j = 1, n; r = h(j)**2 - 4 - x(j); if (abs(r) > 1d-9) h(j) = h(j) - r / 4; end do; end do",
+        "RESIDUAL; do while (abs(r) > 1d-9); t = STEP; RESIDUAL; end do",
+        "9 RESIDUAL; t = STEP; if (abs(r) > 1d-9) go to 9",
+    ];
+    let others = [
+        "do k = 1, n; t = x(k) - x(1); if (t > 0.5d0) exit; end do",
+        "do k = 1, n; low = x(1) + 0.5d0; if (x(k) > low) exit; t = t + x(k); end do",
+        "do i = 1, n; r = x(i) + 1; if (.not. done) t = r; done = done .or. r > 1.5d0; end do",
+        "t = 0; do i = 1, n; if (x(i) > t) then; t = x(i); k = i; end if; end do",
+        "do i = 1, n; t = t * x(i) + 0.1d0; if (t < 0) t = 0; end do",
+        "do i = 1, n; if (t > 0) then; r = t * x(i); t = r; else; t = t + x(i); end if; end do",
+        "h = x(1:21); do i = 1, n; if (h(i) > h(i + 1)) then; r = (h(i) + h(i + 1)) / 2; h(i) = r\nh(i + 1) = r; end if; end do",
+    ];
+    for mode in [Mode::Traced, Mode::Columns] {
+        solvers.iter().for_each(|body| assert!(ask(body, mode).is_err(), "{mode:?}: {body}"));
+        others.iter().for_each(|body| assert!(ask(body, mode).is_ok(), "{mode:?}: {body}"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "not noticed")]
+fn solvers_that_only_arithmetic_stops_need_their_slopes() {
+    let body = "t = 2; do i = 1, 5; a(1) = t * t - 4 - x(1)
+        t = t - merge(0, 1, abs(a(1)) < 1d-9) * a(1) / (2 * t); end do; y(1) = t";
+    assert!(outcome(&Options::default(), body).is_err(), "a factor of zero is not noticed");
+}
+
+#[test]
 fn what_never_reaches_a_result_is_not_refused() {
     let body = "s = x(1); print *, s, t; call cpu_time(t); if (t > 1) print *, t
                 if (x(1) < 9) a(1) = 2
