@@ -11,6 +11,7 @@ use crate::parcels::Parcel;
 use crate::post::Label;
 use crate::rings::Rack;
 use crate::shelf::Chore;
+use crate::shuffle::Shuffle;
 use crate::sweep::Sweep;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
@@ -109,6 +110,7 @@ pub struct Board {
     pub rack: Rack,
     pub mail: FxHashMap<Label, Vec<u8>>,
     expected: FxHashMap<Label, u64>,
+    pub shuffle: Option<Shuffle>,
 }
 
 impl Board {
@@ -147,7 +149,8 @@ impl Board {
     pub fn take(&mut self, thread: usize, last: Option<Rank>) -> Option<Box<Job>> {
         let first = *self.ready.first()?;
         let rank = last.filter(|last| last.0 == first.0 && self.ready.contains(last));
-        let rank @ (_, number) = rank.unwrap_or(first);
+        let shuffled = self.shuffle.as_mut().and_then(|it| it.choose(&self.ready));
+        let rank @ (_, number) = shuffled.or(rank).unwrap_or(first);
         if let Some(lines) = self.lane(number).and_then(|lane| lane.lacking_lines()) {
             while !self.rack.has_room(lines) {
                 let (_, parked) = self.parked.pop_last()?;

@@ -45,6 +45,7 @@ mod rounds;
 mod row_folds;
 mod scans;
 mod shelf;
+mod shuffle;
 mod sinks;
 mod slider;
 mod solo;
@@ -72,6 +73,7 @@ pub use post::{Fault, Inbox, Peers, Post};
 pub use queue::Field;
 pub use reach::halo_depth;
 pub use rings::{OWN_RING_BYTES, Sketch};
+pub use scans::stir;
 pub use shelf::{Receipt, Shelving, Slot};
 pub use slider::Slider;
 pub use spans::Span;
@@ -217,7 +219,7 @@ impl Block {
     ) -> Self {
         layout.vector = library.lanes;
         let layout = Arc::new(layout);
-        let threads = Threads::new(threads, peers.clone());
+        let threads = Threads::new(threads, peers.clone(), tuning.shuffle);
         let course = |peers| Course::new(frame, peers, &layout, threads.count());
         let team = peers.as_ref().map(|peers| Team::new(peers, course(peers), &tuning));
         threads.add_ring_room(threads.count() * tuning.thread_bytes);

@@ -17,6 +17,14 @@ fn elements(vector: Lanes, lanes: u8, group: &[Line]) -> impl Iterator<Item = f6
     (0..group.len()).flat_map(move |layer| only(lanes, &vector.layer(group, layer)))
 }
 
+/// A checksum's step, which is one to one. With only sums and rotations, the same flip in two words
+/// would often cancel. AVX2 multiplies halves of words, and swaps them, in one instruction each.
+#[inline(always)]
+pub fn stir(word: u64) -> u64 {
+    const EVEN: u64 = 0x9e37_79b6;
+    word.wrapping_add(u64::from(word as u32) * EVEN).rotate_left(32)
+}
+
 /// A sum over columns, in each of which every step is one to one, so that any one changed element
 /// shows. All NaNs count as one, because their bits depend on how a kernel was compiled.
 #[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
@@ -55,8 +63,7 @@ fn checksum_by<const LANES: usize>(place: usize, exact: &[u8], row: &[Line]) -> 
             for (hashes, column) in hashes.iter_mut().zip(columns) {
                 for (hash, x) in hashes.iter_mut().zip(column[layer]) {
                     let bits = if x.is_nan() { !0 } else { x.to_bits() };
-                    // AVX2 rotates whole bytes in one instruction.
-                    *hash = hash.wrapping_add(bits).rotate_left(24);
+                    *hash = stir(hash.wrapping_add(bits));
                 }
             }
         }
@@ -65,6 +72,7 @@ fn checksum_by<const LANES: usize>(place: usize, exact: &[u8], row: &[Line]) -> 
             let lanes = exact.get(column / GROUP).map_or(0, |lanes| lanes >> (column % GROUP));
             let wanted = &LANE_MASKS[usize::from(lanes)];
             for ((sum, hash), &wanted) in sums.iter_mut().zip(hashes).zip(wanted) {
+                let hash = stir(hash ^ hash >> 29);
                 *sum = sum.wrapping_add((hash ^ hash >> 29) & i64::from(wanted) as u64);
             }
         }

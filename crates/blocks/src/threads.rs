@@ -2,6 +2,7 @@
 
 use crate::board::{Board, Errand, Job, Urgency};
 use crate::post::{COLLECTED, Label, ROUND};
+use crate::shuffle::Shuffle;
 use crate::sweep::Sweep;
 use crate::{Fault, Inbox, Peers, Post, Span};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -106,7 +107,8 @@ impl Shared {
 
     fn attend(&self, state: &mut MutexGuard<State>, thread: usize, mut job: Box<Job>) {
         let started = Instant::now();
-        let run = AssertUnwindSafe(|| self.run(thread, &mut job));
+        let turns = state.board.shuffle.as_mut().map_or(i32::MAX, Shuffle::turns);
+        let run = AssertUnwindSafe(|| self.run(thread, &mut job, turns));
         let outcome = MutexGuard::unlocked(state, || catch_unwind(run));
         let took = started.elapsed();
         job.progress.charge(took);
@@ -132,8 +134,8 @@ impl Shared {
         }
     }
 
-    /// Takes a job as far as it can go, or until the thread is wanted elsewhere.
-    fn run(&self, thread: usize, job: &mut Job) -> Result<(), Fault> {
+    /// Takes a job as far as it can go within so many turns, or until the thread is wanted elsewhere.
+    fn run(&self, thread: usize, job: &mut Job, turns: i32) -> Result<(), Fault> {
         match &mut job.errand {
             Errand::Patch(exchange, patch, message) => exchange.cross(*patch, message.take())?,
             Errand::Keep(exchange, _) => exchange.keep(),
@@ -141,7 +143,7 @@ impl Shared {
             Errand::Parcel(parcel, _, message) => parcel.run(message.take())?,
             Errand::Copy(staying) => staying.copy(),
             Errand::Lane(_) => {
-                self.follow(thread, job);
+                self.follow(thread, job, job.turn.saturating_add(turns));
                 return Ok(());
             }
         }
@@ -149,9 +151,9 @@ impl Shared {
         Ok(())
     }
 
-    fn follow(&self, thread: usize, job: &mut Job) {
+    fn follow(&self, thread: usize, job: &mut Job, pause: i32) {
         let (urgency, mut limit) = (job.rank().0, job.limit());
-        while job.turn < limit {
+        while job.turn < limit.min(pause) {
             let Errand::Lane(lane) = &mut job.errand else { unreachable!("it has turns") };
             let until = limit.min(job.turn + lane.sweep.tiling.quantum);
             let done = match lane.advance(until) {
@@ -194,6 +196,7 @@ impl Shared {
     fn pass_on(&self, state: &State) {
         let yielding = match state.board.most_urgent() {
             _ if state.fault.is_some() => !0,
+            _ if state.board.shuffle.is_some() => 0,
             Some(urgency) if state.idle == 0 => !1 << urgency as u8,
             _ => 0,
         };
@@ -210,6 +213,8 @@ impl Shared {
 pub struct Threads {
     shared: Arc<Shared>,
     pub others: Vec<JoinHandle<()>>,
+    /// Those that the work is cut for.
+    count: usize,
     /// When the caller last stopped waiting, if spans are kept.
     resumed: Option<Instant>,
     /// Whether the caller is one of them.
@@ -222,17 +227,20 @@ pub struct Threads {
 impl Threads {
     /// The caller of a lone block works whenever it would wait. Among several, a job of its own
     /// would hold up what the others wait for, and its halos could not leave while it is elsewhere.
-    pub fn new(count: usize, peers: Option<Peers>) -> Self {
-        let has_caller = peers.is_none() || count == 0;
+    pub fn new(count: usize, peers: Option<Peers>, shuffle: Option<u64>) -> Self {
+        let started = if shuffle.is_some() { 0 } else { count };
+        let has_caller = peers.is_none() || started == 0;
         let (inbox, post) = peers.map(|peers| (peers.inbox, peers.post)).unzip();
         let Inbox(shared) = inbox.unwrap_or_default();
+        shared.state.lock().board.shuffle = shuffle.map(Shuffle::new);
         let start = |nth: usize| {
             let shared = shared.clone();
             let named = std::thread::Builder::new().name(THREAD_NAME.into());
             named.spawn(move || shared.work(nth + 1, None)).expect("a thread can be started")
         };
         Self {
-            others: (0..count.saturating_sub(has_caller.into())).map(start).collect(),
+            others: (0..started.saturating_sub(has_caller.into())).map(start).collect(),
+            count: count.max(1),
             resumed: None,
             shared,
             has_caller,
@@ -242,7 +250,7 @@ impl Threads {
     }
 
     pub fn count(&self) -> usize {
-        self.others.len() + usize::from(self.has_caller)
+        self.count
     }
 
     pub fn submit(&mut self, jobs: Vec<Job>, sweeps: Vec<Arc<Sweep>>) {

@@ -40,6 +40,9 @@ pub struct Tuning {
     pub least_work: usize,
     /// Fields that together take more are written past the caches.
     pub cached_bytes: usize,
+    /// For tests. The work is cut for all the threads, but the caller does it alone, in an order that
+    /// this seed chooses. So a missing wait shows on every run (`journal/a-seeded-order-of-jobs.md`).
+    pub shuffle: Option<u64>,
 }
 
 impl Default for Tuning {
@@ -58,6 +61,7 @@ impl Default for Tuning {
             tasks_a_thread: 2.0,
             least_work: 300_000,
             cached_bytes: 8 << 20,
+            shuffle: None,
         }
     }
 }
@@ -90,6 +94,8 @@ impl Tiling {
         // The rows then have room for a few lanes for each thread.
         let rows: usize = tiles.iter().map(|tile| tile.y.len()).sum();
         let grain = ((rows / (3 * threads)) as i32 - plan.leads[0]).max(quantum);
+        // Waits that are short by one row show only if lanes follow one another that closely.
+        let grain = if tuning.shuffle.is_some() { quantum } else { grain };
         let is_careful = tiles.iter().map(|_| AtomicBool::new(false)).collect();
         Self { tiles, is_careful, quantum, grain }
     }

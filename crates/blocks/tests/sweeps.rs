@@ -1,5 +1,8 @@
 //! Random stencils on random coasts have the interpreter's bits, however blocks, sweeps and tasks are cut.
 
+#[path = "sweeps/turns.rs"]
+mod turns;
+
 use ebbtide_blocks::{
     Area, Block, Cells, Decision, Division, DivisionId, Fault, Field, Inbox, Keep, Operand, Peers,
     Post, Slider, Span, Tuning, halo_depth,
@@ -102,6 +105,7 @@ fn random_tuning(rng: &mut Rng) -> Tuning {
         tasks_a_thread: rng.f64() * 8.0,
         least_work: 1,
         cached_bytes: if rng.bool() { 0 } else { usize::MAX },
+        shuffle: None,
     }
 }
 
@@ -342,6 +346,49 @@ fn any_blocks_sweeps_and_tasks_give_the_interpreters_bits() {
     }
 }
 
+/// A failure here comes on every run, however calm the machine is.
+#[test]
+fn any_order_that_the_waits_allow_gives_the_interpreters_bits() {
+    let cases = Vec::from_iter((0..24).map(|seed| Case::new(&mut Rng::with_seed(seed))));
+    let (cache, sources) =
+        (tempfile::tempdir().unwrap(), Vec::from_iter(cases.iter().map(|x| &x.source)));
+    let binaries = Source::build_together(&sources, Isa::best(), cache.path()).unwrap();
+    let orders = std::env::var("EBBTIDE_SEEDS").map_or(6, |seeds| seeds.parse().unwrap());
+    for ((number, case), binary) in (0..).zip(&cases).zip(binaries) {
+        let library = Arc::new(binary.load(cache.path()).unwrap());
+        for order in 0..orders {
+            let seed = 24 * order + number;
+            let (rng, shuffle) = (&mut Rng::with_seed(seed), Some(3 * seed + order % 3));
+            let tuning = Tuning { shuffle, ..random_tuning(rng) };
+            let lone = || Block::tuned(&case.frame, library.clone(), 1 << (order % 4), tuning);
+            let checksum = check(case, &mut lone(), seed, Slides::none());
+
+            let weights = Vec::from_iter((0..rng.usize(2..6)).map(|_| 0.2 + rng.f64()));
+            let depth = halo_depth(library.row_kernel(0)) * rng.usize(1..=2);
+            let division = Division::new(&case.frame, &weights, depth);
+            let division = maybe_sliding(division, case, seed + order);
+            let among = |peers: Peers| {
+                let (rng, Tuning { steps, patch, window, .. }) =
+                    (&mut Rng::with_seed(seed + peers.block as u64), tuning);
+                let tuning = Tuning { steps, patch, window, shuffle, ..random_tuning(rng) };
+                Block::among(&case.frame, library.clone(), rng.usize(1..4), tuning, peers)
+            };
+            let slides = || Slides::of(case, &division, seed);
+            turns::on_blocks(&division, seed, |peers| {
+                assert_eq!(check(case, &mut among(peers), seed, slides()), checksum, "seed {seed}");
+            });
+            if order == number % 6 {
+                let alone = repeat(case, &mut lone(), seed, Slides::none());
+                turns::on_blocks(&division, seed, |peers| {
+                    let block =
+                        &mut among(Peers { keep: Some(Arc::new(Disk::default())), ..peers });
+                    assert_eq!(repeat(case, block, seed, slides()), alone, "seed {seed}");
+                });
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 struct Disk(Mutex<Vec<u8>>, Mutex<HashMap<u64, Vec<u8>>>, Mutex<Vec<[u64; 2]>>);
 
@@ -497,6 +544,29 @@ fn a_checksum_shows_any_flipped_bit_of_an_exact_cell_and_no_other() {
         damaged[at] = f64::from_bits(dense[at].to_bits() ^ 1 << (at % 64));
         let is_exact = (2..5).contains(&(at / 20 % 7)) && (2..17).contains(&(at % 20));
         assert_eq!(checksum(&damaged) != sound, is_exact, "element {at}");
+    }
+}
+
+/// A faulty line of memory flips the same bit of many words.
+#[test]
+fn a_checksum_shows_the_same_bit_flipped_in_any_two_cells() {
+    let (frame, mut rng) = (sea([1, 4]), Rng::with_seed(0));
+    let block = &mut Block::new(&frame, Default::default(), 1);
+    let mut checksum = |dense: &[f64]| {
+        let field = block.import(dense.into());
+        let pending = block.checksum(&field);
+        block.wait(&pending).unwrap()[0].to_bits()
+    };
+    for layers in [1, 9] {
+        let dense = Vec::from_iter((0..layers * frame.cells()).map(|_| 0.001 + rng.f64() / 2.0));
+        let sound = checksum(&dense);
+        let pairs = (0..dense.len()).flat_map(|one| (0..one).map(move |other| [one, other]));
+        for (pair, bit) in pairs.flat_map(|pair| (0..64).map(move |bit| (pair, bit))) {
+            let mut damaged = dense.clone();
+            pair.iter()
+                .for_each(|&at| damaged[at] = f64::from_bits(dense[at].to_bits() ^ 1 << bit));
+            assert_ne!(checksum(&damaged), sound, "bit {bit} of {pair:?}");
+        }
     }
 }
 

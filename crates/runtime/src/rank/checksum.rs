@@ -1,5 +1,6 @@
 //! A checksum that keeps up with the cache, to notice damaged or drifting states.
 
+use ebbtide_blocks::stir;
 use ebbtide_ir::Array;
 
 const LANES: usize = 32;
@@ -15,7 +16,7 @@ pub fn checksum(arrays: &[Array]) -> u64 {
 #[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn absorb(lanes: &mut [u64; LANES], elements: &[f64]) {
     let mix = |lane: u64, x: f64| {
-        lane.wrapping_add(if x.is_nan() { u64::MAX } else { x.to_bits() }).rotate_left(23)
+        stir(lane.wrapping_add(if x.is_nan() { u64::MAX } else { x.to_bits() }))
     };
     let (rows, rest) = elements.as_chunks::<LANES>();
     let mut held = *lanes;
@@ -42,5 +43,19 @@ mod tests {
             assert_ne!(of(&damaged), of(&elements));
         }
         assert_eq!(of(&[&elements[..70], &[-f64::NAN]].concat()), of(&elements));
+    }
+
+    #[test]
+    fn the_same_bit_shows_if_it_is_flipped_in_two_elements() {
+        let elements = Vec::from_iter((1..=66 * LANES).map(|i| (i as f64).sin() / 2.0));
+        let sound = checksum(&[elements[..].into()]);
+        let others = (1..LANES).chain((LANES..elements.len()).step_by(LANES));
+        for (other, bit) in others.flat_map(|other| (0..64).map(move |bit| (other, bit))) {
+            let mut damaged = elements.clone();
+            for at in [0, other] {
+                damaged[at] = f64::from_bits(damaged[at].to_bits() ^ 1 << bit);
+            }
+            assert_ne!(checksum(&[damaged[..].into()]), sound, "bit {bit} of {other}");
+        }
     }
 }
