@@ -11,10 +11,16 @@ use rustix::process::{Pid, Resource, Signal, WaitId, WaitIdOptions};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use tokio::process::{Child, Command};
+use tokio::io::AsyncReadExt;
+use tokio::process::{Child, ChildStderr, Command};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+const LAST_WORDS_BYTES: usize = 2048;
 
 type SpawnRequest = (PathBuf, UnixStream, oneshot::Sender<io::Result<Worker>>);
 
@@ -61,6 +67,31 @@ impl Worker {
     }
 }
 
+/// The end of what a worker writes, such as the message of a failed allocation.
+async fn last_words(mut stderr: ChildStderr) -> String {
+    let mut words = Vec::new();
+    while stderr.read_buf(&mut words).await.is_ok_and(|bytes| bytes > 0) {
+        words.drain(..words.len().saturating_sub(LAST_WORDS_BYTES));
+    }
+    String::from_utf8_lossy(&words).trim().into()
+}
+
+/// Ends a worker, and logs its death if that was not the node's doing.
+async fn bury(mut worker: Worker, has_left: bool, words: JoinHandle<String>) {
+    let pid = worker.0.id();
+    // Tokio reaps a child that is only dropped at some later SIGCHLD.
+    worker.kill_group();
+    _ = worker.0.start_kill();
+    let Ok(end) = worker.0.wait().await else { return };
+    // Its peers may have ended the epoch before its own socket was seen to close.
+    if has_left || end.signal().is_some_and(|signal| signal != Signal::KILL.as_raw()) {
+        // A compiler that it started may still hold the pipe.
+        let last_words = timeout(DEATH_AWAITED, words).await.ok().and_then(Result::ok);
+        let (status, signal) = (end.code(), end.signal());
+        tracing::warn!(event = "worker_died", pid, status, signal, last_words);
+    }
+}
+
 impl Drop for Worker {
     fn drop(&mut self) {
         self.kill_group();
@@ -96,10 +127,11 @@ impl Launcher {
             match spawned.await {
                 Ok(Ok(mut worker)) => {
                     let kills = || memory_kills(Path::new("/"));
-                    relay(socket, settings, to_send, received, kills, &mut worker).await;
-                    // Tokio reaps a child that is only dropped at some later SIGCHLD.
-                    worker.kill_group();
-                    _ = worker.0.kill().await;
+                    let stderr = worker.0.stderr.take().expect("it is piped");
+                    let words = tokio::spawn(last_words(stderr));
+                    let has_left =
+                        relay(socket, settings, to_send, received, kills, &mut worker).await;
+                    bury(worker, has_left, words).await;
                 }
                 Ok(Err(error)) => {
                     let error = Error::Unavailable(format!("cannot start a worker: {error}"));
@@ -115,11 +147,11 @@ impl Launcher {
 fn spawn(executable: &Path, socket: UnixStream) -> io::Result<Worker> {
     let mut command = Command::new(executable);
     command.arg0(std::env::args_os().next().unwrap_or_default()).arg("worker");
-    command.stdin(OwnedFd::from(socket)).stdout(Stdio::null()).kill_on_drop(true);
-    command.spawn().map(Worker)
+    command.stdin(OwnedFd::from(socket)).stdout(Stdio::null()).stderr(Stdio::piped());
+    command.kill_on_drop(true).spawn().map(Worker)
 }
 
-/// Returns when either side has gone.
+/// Returns when either side has gone, and tells whether that was the worker.
 async fn relay(
     socket: tokio::net::UnixStream,
     (version, settings): (u32, Bytes),
@@ -127,7 +159,7 @@ async fn relay(
     events: mpsc::Sender<Event>,
     memory_kills: impl Fn() -> Option<u64>,
     worker: &mut Worker,
-) {
+) -> bool {
     let (mut from, mut to) = socket.into_split();
     let send = async {
         write_frame(&mut to, &settings).await?;
@@ -144,9 +176,8 @@ async fn relay(
         while let Ok(frame) = read_frame(&mut from).await {
             let decode = || wire::decode(&frame).unwrap_or_else(Event::Failed);
             let event = if frame.len() > 16 << 20 { blocking(decode) } else { decode() };
-            if events.send(event).await.is_err() {
-                break;
-            }
+            // A holder that has gone is noticed below.
+            _ = events.send(event).await;
         }
     };
     let mut outlived = memory_kills();
@@ -162,8 +193,10 @@ async fn relay(
         }
     };
     tokio::select! {
-        Ok(()) = send => return,
-        () = events.closed() => return,
+        // A worker also ends once its socket is shut, and that is no death.
+        biased;
+        Ok(()) = send => return false,
+        () = events.closed() => return false,
         () = receive => {}
         () = watch => {}
     }
@@ -171,6 +204,7 @@ async fn relay(
         let is_victim = outlived.zip(memory_kills()).is_some_and(|(before, now)| now > before);
         _ = events.send(if is_victim { Event::OutOfMemory } else { Event::Killed }).await;
     }
+    true
 }
 
 /// How many processes of this node's control group the system has killed for lack of memory, or
@@ -240,7 +274,7 @@ mod tests {
             Some(u64::from(looks.get() >= 2))
         };
         let ended = relay(ours, (0, Bytes::new()), to_send, received, kills, &mut worker);
-        tokio::time::timeout(40 * PULSE_INTERVAL, ended).await.expect("it looks too seldom");
+        timeout(40 * PULSE_INTERVAL, ended).await.expect("it looks too seldom");
         events.recv().await
     }
 
