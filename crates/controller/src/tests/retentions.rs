@@ -306,109 +306,120 @@ impl Cluster {
 #[test]
 fn a_result_lives_as_long_as_it_was_promised_through_any_backups_restores_mergers_and_limits() {
     let seeds = std::env::var("EBBTIDE_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
-        let mut dice = Dice::new(seed, 0);
-        let (mut all, mut backups) = (vec![Cluster::new(1)], Vec::<Cluster>::new());
-        let mut story = Vec::new();
-        for turn in 2..50 {
-            let [at, other_at] = [0; 2].map(|_| dice.below(all.len() as u64) as usize);
-            let (mut it, other) = (all[at].clone(), all[other_at].clone());
-            // Stamps must not order what two ledgers do.
-            commit(&mut it.ledger, it.era, dice.below(1000), Command::Mark);
-            match dice.below(12) {
-                0 | 1 => {
-                    // Different clusters compute the same jobs.
-                    let (before, number) = (it.lives(), dice.below(5));
-                    let id = Spec { fresh: Some(number), ..super::lab::job(1, 1) };
-                    if !before.contains_key(&it.ledger.id_for("ada", &id)) {
-                        let job = save(&mut it.ledger, Some(it.era), number);
-                        it.promises.insert((job, turn, it.retention_s()));
+    (0..seeds).for_each(check_lives);
+}
+
+/// The fault of `a_merger_gives_no_result_the_life_of_the_other_ledgers`, as it was found.
+#[test]
+#[should_panic = "outlives what it was promised"]
+fn so_it_does_at_the_first_seed_that_fails() {
+    check_lives(4400);
+}
+
+fn check_lives(seed: u64) {
+    let mut dice = Dice::new(seed, 0);
+    let (mut all, mut backups) = (vec![Cluster::new(1)], Vec::<Cluster>::new());
+    let mut story = Vec::new();
+    for turn in 2..50 {
+        let [at, other_at] = [0; 2].map(|_| dice.below(all.len() as u64) as usize);
+        let (mut it, other) = (all[at].clone(), all[other_at].clone());
+        // Stamps must not order what two ledgers do.
+        commit(&mut it.ledger, it.era, dice.below(1000), Command::Mark);
+        match dice.below(12) {
+            0 | 1 => {
+                // Different clusters compute the same jobs.
+                let (before, number) = (it.lives(), dice.below(5));
+                let id = Spec { fresh: Some(number), ..super::lab::job(1, 1) };
+                if !before.contains_key(&it.ledger.id_for("ada", &id)) {
+                    let job = save(&mut it.ledger, Some(it.era), number);
+                    it.promises.insert((job, turn, it.retention_s()));
+                    it.made.insert((job, turn));
+                    story.push(format!("{at} saves {job}"));
+                }
+            }
+            2..5 => {
+                let user = (dice.below(2) == 0).then_some("ada");
+                let keep_s = [None, Some(u64::MAX), Some(10), Some(20), Some(30), Some(40)];
+                let keep_s = keep_s[dice.below(6) as usize];
+                limit(&mut it.ledger, it.era, user, keep_s);
+                // The default is hers if she follows it.
+                let mut probe = it.ledger.clone();
+                limit(&mut probe, it.era, None, Some(1));
+                if user.is_some() || probe.terms("ada").keep_s == Some(1) {
+                    it.ended.extend(it.promises.union(&it.leave));
+                    it.promises.extend(it.terms(turn));
+                    it.leave.insert((any_job(), turn, it.retention_s()));
+                }
+                story.push(format!("{at} limits {user:?} to {keep_s:?}"));
+            }
+            5 => {
+                backups.push(it.clone());
+                story.push(format!("{at} is backed up as {}", backups.len() - 1));
+            }
+            6 | 7 if !backups.is_empty() => {
+                let number = dice.below(backups.len() as u64) as usize;
+                let before = it.lives();
+                restore(&mut it.ledger, it.era, &backups[number].ledger);
+                for (job, keep_s) in backups[number].lives() {
+                    assert!(it.lives()[&job] >= keep_s, "seed {seed}: {story:#?}");
+                    if before.get(&job) < Some(&keep_s) {
+                        it.leave.insert((job, turn, keep_s));
                         it.made.insert((job, turn));
-                        story.push(format!("{at} saves {job}"));
-                    }
-                }
-                2..5 => {
-                    let user = (dice.below(2) == 0).then_some("ada");
-                    let keep_s = [None, Some(u64::MAX), Some(10), Some(20), Some(30), Some(40)];
-                    let keep_s = keep_s[dice.below(6) as usize];
-                    limit(&mut it.ledger, it.era, user, keep_s);
-                    // The default is hers if she follows it.
-                    let mut probe = it.ledger.clone();
-                    limit(&mut probe, it.era, None, Some(1));
-                    if user.is_some() || probe.terms("ada").keep_s == Some(1) {
-                        it.ended.extend(it.promises.union(&it.leave));
-                        it.promises.extend(it.terms(turn));
-                        it.leave.insert((any_job(), turn, it.retention_s()));
-                    }
-                    story.push(format!("{at} limits {user:?} to {keep_s:?}"));
-                }
-                5 => {
-                    backups.push(it.clone());
-                    story.push(format!("{at} is backed up as {}", backups.len() - 1));
-                }
-                6 | 7 if !backups.is_empty() => {
-                    let number = dice.below(backups.len() as u64) as usize;
-                    let before = it.lives();
-                    restore(&mut it.ledger, it.era, &backups[number].ledger);
-                    for (job, keep_s) in backups[number].lives() {
-                        assert!(it.lives()[&job] >= keep_s, "seed {seed}: {story:#?}");
-                        if before.get(&job) < Some(&keep_s) {
-                            it.leave.insert((job, turn, keep_s));
-                            it.made.insert((job, turn));
-                            if !before.contains_key(&job) || keep_s > it.retention_s() {
-                                it.promises.insert((job, turn, keep_s));
-                            }
+                        if !before.contains_key(&job) || keep_s > it.retention_s() {
+                            it.promises.insert((job, turn, keep_s));
                         }
                     }
-                    let is_kept = |(job, keep_s)| it.lives()[&job] >= keep_s;
-                    assert!(before.into_iter().all(is_kept), "seed {seed}: {story:#?}");
-                    story.push(format!("{at} is given {number}"));
                 }
-                8 if all.len() < 5 => {
-                    let copy = Cluster { era: turn, ..it.clone() };
-                    all.push(if dice.below(3) == 0 { Cluster::new(turn) } else { copy });
-                    story.push(format!(
-                        "{at} is followed by one of cluster {}",
-                        all[all.len() - 1].name
-                    ));
-                }
-                9.. if at != other_at && it.name == other.name => {
-                    // Two claims that become one cannot tell later which of them a limit has known.
-                    let made = BTreeSet::from_iter(it.made.union(&other.made).copied());
-                    for (job, keep_s) in it.lives().into_iter().chain(other.lives()) {
-                        let of_job = |all: &BTreeSet<(JobId, u64)>| {
-                            all.iter().filter(|it| it.0 == job).count()
-                        };
-                        if of_job(&made) > 1
-                            && of_job(&made) > of_job(&it.made).min(of_job(&other.made))
-                        {
-                            it.leave.insert((job, turn, keep_s));
-                        }
+                let is_kept = |(job, keep_s)| it.lives()[&job] >= keep_s;
+                assert!(before.into_iter().all(is_kept), "seed {seed}: {story:#?}");
+                story.push(format!("{at} is given {number}"));
+            }
+            8 if all.len() < 5 => {
+                let copy = Cluster { era: turn, ..it.clone() };
+                all.push(if dice.below(3) == 0 { Cluster::new(turn) } else { copy });
+                story.push(format!(
+                    "{at} is followed by one of cluster {}",
+                    all[all.len() - 1].name
+                ));
+            }
+            9.. if at != other_at && it.name == other.name => {
+                // Two claims that become one cannot tell later which of them a limit has known.
+                let made = BTreeSet::from_iter(it.made.union(&other.made).copied());
+                for (job, keep_s) in it.lives().into_iter().chain(other.lives()) {
+                    let of_job =
+                        |all: &BTreeSet<(JobId, u64)>| all.iter().filter(|it| it.0 == job).count();
+                    if of_job(&made) > 1
+                        && of_job(&made) > of_job(&it.made).min(of_job(&other.made))
+                    {
+                        it.leave.insert((job, turn, keep_s));
                     }
-                    take_in_as(&mut it.ledger, it.era, &other.ledger);
-                    it.made = made;
-                    it.promises.extend(other.promises);
-                    it.leave.extend(other.leave);
-                    it.ended.extend(other.ended);
-                    story.push(format!("{at} takes in {other_at}"));
                 }
-                _ => {}
+                take_in_as(&mut it.ledger, it.era, &other.ledger);
+                it.made = made;
+                it.promises.extend(other.promises);
+                it.leave.extend(other.leave);
+                it.ended.extend(other.ended);
+                story.push(format!("{at} takes in {other_at}"));
             }
-            it.leave.extend(it.terms(turn));
-            let lives = it.lives();
-            for (&job, &life) in &lives {
-                let allowed = [job, any_job()].map(|of| it.longest(of, &it.leave));
-                if allowed[0] < Some(life) && Some(life) <= allowed[1] {
-                    it.leave.insert((job, turn, life));
-                }
-            }
-            for &(job, ..) in &it.promises {
-                let [least, most] = [&it.promises, &it.leave].map(|of| it.longest(job, of));
-                let life = lives.get(&job).copied();
-                assert!(life >= least, "seed {seed}: {job} has {life:?} of {least:?}: {story:#?}");
-                assert!(life <= most.max(least), "seed {seed}: {job} has {life:?}: {story:#?}");
-            }
-            all[at] = it;
+            _ => {}
         }
+        it.leave.extend(it.terms(turn));
+        let lives = it.lives();
+        for (&job, &life) in &lives {
+            let allowed = [job, any_job()].map(|of| it.longest(of, &it.leave));
+            if allowed[0] < Some(life) && Some(life) <= allowed[1] {
+                it.leave.insert((job, turn, life));
+            }
+        }
+        for &(job, ..) in &it.promises {
+            let [least, most] = [&it.promises, &it.leave].map(|of| it.longest(job, of));
+            let life = lives.get(&job).copied();
+            assert!(life >= least, "seed {seed}: {job} has {life:?} of {least:?}: {story:#?}");
+            assert!(
+                life <= most.max(least),
+                "seed {seed}: {job} outlives what it was promised: {story:#?}"
+            );
+        }
+        all[at] = it;
     }
 }
