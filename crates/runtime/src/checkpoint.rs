@@ -8,18 +8,19 @@
 
 pub use ebbtide_contract::{Boundary, Part, writers_for};
 
-use crate::CheckpointTimes;
+use crate::hold::Hold;
 use crate::rank::Saved;
 use crate::scheduler::Scheduler;
+use crate::{CheckpointTimes, Plan};
 use ebbtide_comm::Disk;
 use ebbtide_contract::Area;
 use ebbtide_ir::Rank;
 use parking_lot::{Condvar, Mutex};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -119,6 +120,7 @@ pub struct Checkpoints {
     round: Mutex<Round>,
     has_ready: Condvar,
     times: Mutex<CheckpointTimes>,
+    hold: OnceLock<Mutex<Hold>>,
 }
 
 #[derive(Default)]
@@ -182,6 +184,7 @@ impl Checkpoints {
             round: round.into(),
             has_ready: Condvar::new(),
             times: Mutex::default(),
+            hold: OnceLock::new(),
         }
     }
 
@@ -197,7 +200,19 @@ impl Checkpoints {
             .div_f64(OVERHEAD)
             .max(REST * (round.ended - round.started).saturating_sub(round.on_fixed))
             .max(LEAST_INTERVAL);
-        round.unwritten == 0 && round.ended.elapsed() >= rest
+        let rests = self.hold.get().map_or(1, |hold| hold.lock().rests());
+        round.unwritten == 0 && round.ended.elapsed() >= rest.max(rests * LEAST_INTERVAL)
+    }
+
+    /// For tests. The ranks wait once they have done so many forward steps, or reversed ones.
+    pub fn hold_at(&self, steps: [Option<u64>; 2]) {
+        if self.hold.get_or_init(Mutex::default).lock().move_to(steps) {
+            self.scheduler.wake_all();
+        }
+    }
+
+    pub(crate) fn is_held(&self, boundary: Boundary, plan: &Plan) -> bool {
+        self.hold.get().is_some_and(|hold| hold.lock().stops(boundary, plan))
     }
 
     /// The first that no rank has reached.
@@ -260,6 +275,9 @@ impl Checkpoints {
         self.times.lock().agreeing_s += round.cost.as_secs_f64();
         self.is_open.store(from.is_some(), SeqCst);
         drop(round);
+        if let Some((hold, from)) = self.hold.get().zip(from) {
+            hold.lock().note_checkpoint(from);
+        }
         self.scheduler.wake_all();
     }
 

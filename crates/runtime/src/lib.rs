@@ -9,6 +9,7 @@ mod code;
 mod comparison;
 mod coroutine;
 mod deployment;
+mod hold;
 mod inputs;
 mod local;
 mod merging;

@@ -144,6 +144,14 @@ pub(super) fn run(
     let (ranks, mut saver) = set_up_ranks(*assignment, resources)?;
     let (receiver, checkpoints) = (ranks.receiver(), ranks.checkpoints());
     ranks.exchange().disturb(Disturbance { delays, arrival_order: false });
+    let (hold, exchange) = (delays.and(std::env::var_os("EBBTIDE_HOLD")), ranks.exchange().clone());
+    let heed_hold = || {
+        if let Some((steps, is_paced)) = hold.as_ref().and_then(|file| read_hold(file.as_ref())) {
+            checkpoints.hold_at(steps);
+            exchange.hurry(steps.map(|held| held.is_none() || !is_paced));
+        }
+    };
+    heed_hold();
     network.start(receiver.clone());
     if spans_machines {
         super::theft::watch(threads, ranks.theft_reporter());
@@ -162,6 +170,7 @@ pub(super) fn run(
             }
         });
         let mut ending = ranks.run(|progress| {
+            heed_hold();
             let [work, cells] = meter();
             *link.pulse.lock().unwrap() = Pulse {
                 progress,
@@ -186,6 +195,14 @@ pub(super) fn run(
         link.send(&holder.ending(ending));
     });
     Ok(())
+}
+
+/// A test's file: the forward and the reversed steps at which a job waits, or `None`, and whether
+/// its speed is limited on the way there.
+fn read_hold(file: &Path) -> Option<([Option<u64>; 2], bool)> {
+    let text = std::fs::read_to_string(file).ok()?;
+    let [forward, reverse, is_paced] = Vec::from_iter(text.split(' '))[..] else { return None };
+    Some(([forward, reverse].map(|word| word.parse().ok()), is_paced == "True"))
 }
 
 fn open_lent(path: &Path) -> Option<File> {

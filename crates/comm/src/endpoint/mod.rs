@@ -196,7 +196,9 @@ impl Endpoint {
         (self.step, self.in_step, self.closure) = (step, true, Closure::default());
         // A block makes no calls here, and sends too seldom for its messages' delays to set it apart.
         let was_silent = (self.made.messages, self.made.receives, self.made.sums) == (0, 0, 0);
-        if let Some(dice) = self.dice.as_mut().filter(|_| was_silent && step.in_loop.is_some()) {
+        if let Some(dice) = self.dice.as_mut().filter(|_| was_silent && step.in_loop.is_some())
+            && !self.exchange.is_hurried(step.pass)
+        {
             match self.exchange.config.placement.len() {
                 1 => std::thread::sleep(SILENT_DELAYS * dice.delay()),
                 _ => self.pace.await_step(),

@@ -122,6 +122,7 @@ pub struct Exchange {
     /// Whether its ranks keep what comes from other workers in the first pass.
     pub(crate) is_keeping: AtomicBool,
     pub(crate) disturbance: OnceLock<Disturbance>,
+    hurried: [AtomicBool; 2],
 }
 
 impl Exchange {
@@ -154,6 +155,7 @@ impl Exchange {
             halted: AtomicBool::new(false),
             is_keeping: AtomicBool::new(false),
             disturbance: OnceLock::new(),
+            hurried: Default::default(),
             roads: Roads::new(config.placement.iter().copied(), config.worker),
             tree,
             config,
@@ -184,6 +186,16 @@ impl Exchange {
     #[doc(hidden)]
     pub fn disturb(&self, disturbance: Disturbance) {
         self.disturbance.set(disturbance).expect("a worker is disturbed in one way");
+    }
+
+    /// For tests only. Delays no longer limit the speed of the first pass, or of what follows it.
+    #[doc(hidden)]
+    pub fn hurry(&self, passes: [bool; 2]) {
+        self.hurried.iter().zip(passes).for_each(|(flag, is_set)| flag.store(is_set, SeqCst));
+    }
+
+    pub(crate) fn is_hurried(&self, pass: Pass) -> bool {
+        self.hurried[usize::from(pass != Pass::First)].load(SeqCst)
     }
 
     /// How many turns every rank has ended, with all their messages and sums delivered.

@@ -41,7 +41,11 @@ impl Timeline {
     pub async fn is_wanted(&mut self, boundary: Boundary) -> Result<bool, Stop> {
         poll_fn(|_| {
             self.machine.heed_halt()?;
-            self.machine.around.checkpoints.ask(self.task, boundary, self.durable.last).map(Ok)
+            let Surroundings { checkpoints, plan, .. } = &*self.machine.around;
+            if checkpoints.is_held(boundary, plan) {
+                return Poll::Pending;
+            }
+            checkpoints.ask(self.task, boundary, self.durable.last).map(Ok)
         })
         .await
     }
