@@ -27,7 +27,12 @@ def first_builds(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     ("count", "death"),
-    [(3, "kill -9 $$"), (1, "exit 1"), (6, 'set -- "$@" -Clinker="$(dirname "$0")/doomed"')],
+    [
+        (3, "kill -9 $$"),
+        (1, "exit 1"),
+        (6, 'set -- "$@" -Clinker="$(dirname "$0")/doomed"'),
+        (6, '{ echo "cc: fatal error: Killed signal terminated program collect2" >&2; exit 1; }'),
+    ],
 )
 def test_a_job_outlives_its_compiler_or_linker(empty_desk, first_builds, tmp_path, count, death):
     (tmp_path / "doomed").write_text("#!/bin/sh\nkill -9 $$\n")
@@ -48,7 +53,6 @@ def test_a_cancelled_build_is_cleared_away(empty_desk, first_builds):
     assert not [path for path in (empty_desk.store / "kernels").iterdir() if path.is_dir()]
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a killed one passes for none")
 def test_a_job_outlives_kills_of_the_search_for_a_compiler(empty_desk, tmp_path, monkeypatch):
     script, tally = tmp_path / "rustc", tmp_path / "questions"
     script.write_text(
@@ -59,7 +63,5 @@ def test_a_job_outlives_kills_of_the_search_for_a_compiler(empty_desk, tmp_path,
     monkeypatch.setenv("RUSTC", str(script))
     job = ask("submit", "coastal", empty_desk.save(coastal()), ranks=1, dir=empty_desk.store)["job"]
     done = ebbtide("wait", job, dir=empty_desk.store)
-    assert tally.exists()
-    if done.returncode:
-        assert "SIGKILL" in done.stderr
-        raise RuntimeError(done.stderr)
+    assert done.returncode == 0, done.stderr
+    assert len(tally.read_text()) > 12

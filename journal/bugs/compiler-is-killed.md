@@ -12,9 +12,10 @@ Both rustc and `cc` name the signal, so a linker's SIGKILL now counts as rustc's
 
 **Test.** `test_a_job_outlives_its_compiler_or_linker` in `tests/test_compiling.py`.
 
-**Cost.** A build that really cannot succeed takes twice as long to say so. A compiler or linker that dies in each of 20 attempts still fails the job, as a worker that crashes does.
+**Cost.** A build that really cannot succeed takes twice as long to say so. A compiler or linker that crashes in each of 20 attempts still fails the job, as a worker that crashes does.
 
 **Found by.** The review of 282d52d that listed the known bugs.
 
-**What stays.** An independent review found that eight kills of `rustc --version` running pass for a missing compiler, and that six of `collect2`
-pass for an error. No fix was tried. `test_a_job_outlives_kills_of_the_search_for_a_compiler` is expected to fail.
+**More kills.** An independent review found that eight kills of `rustc --version` running passed for a missing compiler, and six of `collect2`
+for an error. SIGKILL to any of these programs is now reported as a worker's is, and so counts towards no limit.
+`test_a_job_outlives_kills_of_the_search_for_a_compiler` shows the first.

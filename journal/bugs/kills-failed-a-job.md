@@ -8,7 +8,7 @@ Such faults may only delay it.
 **Cause.** The limit is for a worker that crashes by itself, but every loss counted.
 
 **Fix.** The node tells SIGKILL and silence from other ends. They still make the job leave a machine, and
-never fail it. A job with no checkpoint and a client at hand is told as before, as it is of full disks.
+never fail it.
 
 **Test.** The scenes `endless kills`, `attended kills` and `killed workers`, and `workers` in `tests/history/recovering.py`.
 That now holds the limit of 20 with SIGABRT, and sends SIGKILL 21 times besides.
@@ -21,8 +21,12 @@ for ever. Its pulses come from a thread that runs no model and takes no lock acr
 before it parks. So a model cannot cause silence: a real job in an endless `while_loop` had no recovery in 30 s, which
 is five times the limit.
 
-**What stays.** Three kills for lack of memory still fail a job, which keeps its checkpoints. A machine that
-offers more than it has would otherwise be starved for ever.
+**Kills for lack of memory.** Three of those still failed a job in 0.5.0, and so did twenty of any kind if it had a
+client and no checkpoint. Other programs may have caused either, so neither does now. The limit was there so that a machine
+which offers more than it has is not starved for ever. A pause does that in its place: 10 s after the third kill, doubling
+up to 5 minutes. The cost is that a job which can never fit waits, with a note that says why, until it is cancelled. Entries
+that 0.5.0 logged keep the old rule. The tests are `kills_for_lack_of_memory_only_delay_a_job`,
+`a_job_that_is_always_killed_for_lack_of_memory_tries_ever_more_seldom` and the scene `memory`.
 
 ## Checkpoints that are given up
 

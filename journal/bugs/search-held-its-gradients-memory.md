@@ -19,9 +19,12 @@ its owner's other jobs.
 **Wrong guess.** A third calibration does move the time at which a gradient was asked for. No turn reads
 that. It can only make a removal delete a gradient that a second calibration had used too.
 
-**What is left.** The fix first counted on every search's memory. A review then saw a job ousted for nothing,
-since a search whose gradients run elsewhere never goes. A third user's job that needs its memory still waits
-for the calibration's end, as it always did. That would need the search to be kept off the machine.
+**Another user's job.** The fix first counted on every search's memory. A review then saw a job ousted for nothing,
+since a search whose gradients run elsewhere never went. So a third user's job that needed its memory waited for the
+calibration's end. A search is now a victim like any other, when no jobs' leaving would do, and it is kept off the
+seats that [have been promised](../holding-machines.md). If it then has no room anywhere, it asks for its turn back
+as a job would. `a_search_makes_way_for_another_users_job_that_needs_its_memory` and
+`a_search_and_a_job_that_needs_all_the_memory_take_turns` show both.
 
 **Tests.** `a_gradient_that_needs_its_searchs_memory_gets_a_turn_from_a_long_job`,
 `a_calibration_that_has_been_interrupted_makes_way_too`,

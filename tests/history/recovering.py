@@ -120,11 +120,11 @@ def workers(lab):
         send(lab.nodes[node].workers(), number)
         return before["nodes"][-1]
 
-    def hit_until_it_fails(number, for_memory=False):
+    def hit_until_it_fails(number, for_memory=False, most=rules.MOST_CRASHES + 1):
         job = within(30, lambda: lab.submit(LONG, machines=2, delays=1, checkpoint_interval=3600))
         lab.forfeit.add(job)
         statuses = lab.watch(job, time.monotonic(), 60, lambda s: s["stage"] == "Running")[-1:]
-        while not rules.has_failed(statuses[-1]) and len(statuses) <= rules.MOST_CRASHES + 1:
+        while not rules.has_failed(statuses[-1]) and len(statuses) <= most:
             hit(statuses[-1], number, for_memory)
             statuses.append(lab.resumed(statuses[-1]))
         lab.ask("DELETE", f"jobs/{job}")
@@ -138,14 +138,13 @@ def workers(lab):
     lab.judge(rules.a_silent_worker_is_left_in_6_s, before=before, watch=watch)
     lab.goes_on(before)
     # Each new checkpoint begins the count again.
-    for _ in range(rules.MOST_MEMORY_KILLS):
+    for _ in range(rules.MEMORY_KILLS):
         before = at_work(lab, before)
         facts = {"machine": hit(before, for_memory=True), "after": lab.resumed(before)}
         lab.judge(rules.a_job_goes_on_without_the_machine, before=before, **facts)
     assert lab.ends(before["job"])
-    lab.judge(
-        rules.the_3rd_memory_kill_fails_a_job, statuses=hit_until_it_fails(signal.SIGKILL, True)
-    )
+    starved = hit_until_it_fails(signal.SIGKILL, True, rules.MEMORY_KILLS)
+    lab.judge(rules.kills_for_lack_of_memory_fail_no_job, statuses=starved)
     lab.judge(rules.the_20th_crash_fails_a_job, statuses=hit_until_it_fails(signal.SIGABRT))
     lab.judge(rules.kills_from_outside_fail_no_job, statuses=hit_until_it_fails(signal.SIGKILL))
 

@@ -15,7 +15,7 @@ HARMLESS_PAUSE_S, SPARE_S, SILENT_NODE_S, SILENT_WORKER_S = 1.4, 2, 4, 6
 # A new leader counts a silence from its election. The 2 s in which it gives up on its predecessor
 # are the first of those 15, and do not come before them.
 ELECTION_S, GONE_CONTROLLER_S = 4, 15
-MOST_CRASHES, MOST_MEMORY_KILLS = 20, 3
+MOST_CRASHES, MEMORY_KILLS = 20, 3
 STANDSTILL_S = 60
 GRADIENT_TOLERANCE = 1e-11
 
@@ -78,8 +78,8 @@ def kills_from_outside_fail_no_job(statuses):
     return len(statuses) > MOST_CRASHES and not any(map(has_failed, statuses))
 
 
-def the_3rd_memory_kill_fails_a_job(statuses):
-    return gives_up_after(MOST_MEMORY_KILLS, statuses) and "memory" in statuses[-1]["note"]
+def kills_for_lack_of_memory_fail_no_job(statuses):
+    return len(statuses) >= MEMORY_KILLS and not any(map(has_failed, statuses))
 
 
 def a_job_waits_and_keeps_its_checkpoint(before, watch, after):

@@ -75,9 +75,10 @@ RECORDS = {
     ),
     rules.the_20th_crash_fails_a_job: fails_after(20),
     rules.kills_from_outside_fail_no_job: ({"statuses": [RESUMED] * 21}, *fails_after(20)),
-    rules.the_3rd_memory_kill_fails_a_job: (
-        *fails_after(3),
-        {"statuses": [RESUMED, RESUMED, FAILED | {"note": "a worker died"}]},
+    rules.kills_for_lack_of_memory_fail_no_job: (
+        {"statuses": [RESUMED] * 3},
+        {"statuses": [RESUMED] * 2},
+        *fails_after(3)[:3],
     ),
     rules.a_job_waits_and_keeps_its_checkpoint: (
         {"before": RUNNING, "watch": watch((80, QUEUED)), "after": RESUMED},

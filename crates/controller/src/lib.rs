@@ -59,7 +59,7 @@ pub use raft::{LogId, Message};
 pub use rejoin::{ClusterRecord, RaftStatus, RollCall};
 pub use roster::Roster;
 pub use transcript::OfflineLedger;
-pub use turnstile::{Turns, Turnstile};
+pub use turnstile::{Slot, Slots, Turns, Turnstile};
 
 use crate::metrics::METRICS;
 use bytes::Bytes;

@@ -42,6 +42,7 @@ impl Offer<'_> {
 }
 
 /// Where a job is to run. It holds its seats' memory until it has been planned, and then gives back the rest.
+#[derive(Clone)]
 pub struct Placing {
     pub seats: Vec<Seat>,
     /// Whether an idle cluster would give it more.
@@ -161,24 +162,11 @@ pub fn cores(job: &Job, offers: &[Offer], allowed: usize) -> usize {
     size(job, offers, Some(allowed)).map_or(0, |size| size.cores)
 }
 
-/// The whole machines to keep for a job that does not fit yet: those that are nearest to being free.
-pub fn awaited(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Vec<Seat> {
-    let Some(Size { offers, machines, cores, bytes, .. }) = size(job, offers, allowed) else {
-        return Vec::new();
-    };
-    let mut freest = offers.clone();
-    freest.sort_by_key(|(offer, whole)| Reverse((whole.cores, offer.free.cores)));
-    let is_enough =
-        covers(total(freest[..machines].iter().map(|(_, whole)| whole)), (cores, bytes));
-    let members =
-        if is_enough { freest } else { offers }.into_iter().map(|(offer, _)| offer.member);
-    let seat = |m: &Member| Seat {
-        boot: m.boot,
-        address: m.address.clone(),
-        share: m.capacity,
-        borrowed_cores: 0,
-    };
-    members.take(machines).map(seat).collect()
+pub fn has_room(offers: &[Offer], seats: &[Seat]) -> bool {
+    seats.iter().all(|Seat { boot, share, .. }| {
+        let place = offers.binary_search_by_key(boot, |offer| offer.member.boot);
+        place.is_ok_and(|place| covers(total([&offers[place].free]), total([share])))
+    })
 }
 
 pub fn take(offers: &mut [Offer], seats: &[Seat]) {

@@ -1,10 +1,11 @@
 //! Whose job starts next, what is kept free, and which running jobs make way.
 //!
 //! Users take turns by their standing, and each one's jobs by theirs. A job that does not fit is
-//! passed by those that do, until it is overdue: then machines are kept for it, and if need be,
-//! taken from users who have more than their due. A small job need wait for none of that.
+//! passed by those that do, until it is overdue and [room can be made](holds) for it. A small job
+//! need wait for none of that.
 
 mod express;
+mod holds;
 mod newcomers;
 mod round;
 
@@ -13,12 +14,13 @@ pub use express::is_small;
 use super::ledger::{Cause, Epoch, Job, Ledger, Predecessor, Seat, Stamp};
 use super::placement::{self, Offer, Placing, take};
 use super::rests::Rest;
+use super::searches;
 use super::shares::History;
-use ebbtide_protocol::JobId;
 use ebbtide_protocol::timeouts::{
-    EXPRESS_STAY, GROWTH_INTERVAL, OVERDUE, PROMPT, SEATS_KEPT, SETTLED, TICK, Ticks, UNDISTURBED,
+    EXPRESS_STAY, GROWTH_INTERVAL, OVERDUE, SEATS_KEPT, TICK, Ticks, UNDISTURBED,
 };
-use round::{Ousting, Round};
+use ebbtide_protocol::{JobId, Spec};
+use round::Round;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,7 +45,15 @@ pub struct Queue {
     blocked: BTreeMap<JobId, Ticks>,
     /// Those of them for which others make way before they are overdue.
     urgent: BTreeSet<JobId>,
-    /// Of the jobs that have been swapped for others.
+    /// What each running job had when it started, which tells whom it has passed.
+    started: BTreeMap<JobId, holds::Seniority>,
+    /// The seats that jobs will have once others have left.
+    held: Vec<holds::Hold>,
+    /// Since when each epoch has been asked to make way.
+    asked: BTreeMap<Stamp, Ticks>,
+    /// Users' first jobs that would start, if no machines were held for others.
+    pub kept_out: BTreeSet<JobId>,
+    /// Of the jobs that take nothing from others for now, mostly since they have been swapped.
     rests: BTreeMap<JobId, Rest>,
     /// Whether a job waits only for the memory that the express lane holds.
     is_lane_closed: bool,
@@ -73,9 +83,11 @@ impl Queue {
         now: Ticks,
         ledger: &'a Ledger,
         mut ready: Vec<(JobId, &'a Job)>,
+        searches: &[(JobId, &Job)],
         mut offers: Vec<Offer<'a>>,
     ) -> Vec<(JobId, Placing)> {
         self.note_the_time(now, ledger);
+        self.kept_out.clear();
         let is_crowded =
             ready.len() + ledger.epochs().filter(|epoch| !epoch.is_search()).count() > 1;
         let machine_cores = offers.iter().map(|o| o.member.capacity.cores).max().unwrap_or(1);
@@ -89,7 +101,7 @@ impl Queue {
             let running = ledger.jobs.values().filter_map(|job| Some((job, &*job.epoch()?.seats)));
             let starting = chosen.iter().map(|(id, placing)| (&ledger.jobs[id], &*placing.seats));
             let shares = self.history.shares(now, ledger, whole, running.chain(starting), waiting);
-            let round = Round { ledger, shares, offers: offers.clone(), machine_cores, is_crowded };
+            let round = Round::new(ledger, shares, offers.clone(), machine_cores, is_crowded);
             if ready.is_empty() {
                 self.rest(now, round, &lines, chosen.is_empty());
                 break;
@@ -98,8 +110,11 @@ impl Queue {
                 self.note_places(&round, &lines);
                 self.is_lane_closed = express::is_in_the_way(&round, &ready);
             }
-            let express =
-                if self.is_lane_closed { None } else { express::choose(&round, &ready, &chosen) };
+            let has_heirs = lines.values().flatten().any(|entry| entry.job().is_none());
+            let express = match self.is_lane_closed {
+                true => None,
+                false => express::choose(&round, &ready, &chosen, has_heirs),
+            };
             let next = self.next(now, round, lines).map(|(id, mut placing)| {
                 express::leave_room(&ledger.jobs[&id], &offers, &mut placing.seats);
                 (id, placing)
@@ -112,6 +127,7 @@ impl Queue {
             }) else {
                 break;
             };
+            self.note_start(now, id, &ledger.jobs[&id]);
             take(&mut offers, &placing.seats);
             ready.retain(|&(other, _)| other != id);
             chosen.push((id, placing));
@@ -121,12 +137,56 @@ impl Queue {
         self.moves.extend(
             ledger.epochs().filter(has_overstayed).map(|epoch| (epoch.id, MoveReason::Share)),
         );
+        if chosen.is_empty() {
+            self.make_room_for_a_search(now, ledger, searches, &offers);
+        }
+        self.note_who_is_asked(now);
         chosen
+    }
+
+    /// What is free, but for the seats that jobs have been promised.
+    pub fn unheld<'a>(&self, offers: &[Offer<'a>]) -> Vec<Offer<'a>> {
+        let mut offers = offers.to_vec();
+        self.held.iter().for_each(|hold| take(&mut offers, &hold.placing.seats));
+        offers
+    }
+
+    /// A search takes turns with another user's job that leaves it no memory, as two jobs would.
+    fn make_room_for_a_search(
+        &mut self,
+        now: Ticks,
+        ledger: &Ledger,
+        waiting: &[(JobId, &Job)],
+        offers: &[Offer],
+    ) {
+        let is_settled = |epoch: &Epoch| self.has_run(now, epoch, UNDISTURBED);
+        let mut waiting = waiting.iter().filter(|&&(id, _)| !self.is_resting(now, id));
+        let swap = waiting.find_map(|&(id, search)| {
+            Some((id, searches::job_in_the_way(ledger, search, offers, is_settled)?))
+        });
+        if let Some((search, (job, epoch))) = swap {
+            self.rests.entry(search).and_modify(Rest::take_turn_back);
+            self.rests.entry(job).or_default().begin(now);
+            self.moves.insert(epoch, MoveReason::Share);
+        }
+    }
+
+    fn has_run(&self, now: Ticks, epoch: &Epoch, ticks: Ticks) -> bool {
+        now - self.seen[&epoch.id] >= ticks
+    }
+
+    fn has_waited(&self, now: Ticks, id: JobId, ticks: Ticks) -> bool {
+        self.blocked.get(&id).is_some_and(|since| now - since >= ticks)
+    }
+
+    fn is_resting(&self, now: Ticks, id: JobId) -> bool {
+        self.rests.get(&id).is_some_and(|rest| rest.lasts(now))
     }
 
     /// With no job waiting, a running one may have what is free.
     fn rest(&mut self, now: Ticks, mut round: Round, lines: &Lines, is_calm: bool) {
         self.blocked.clear();
+        self.held.clear();
         self.places.clear();
         self.moves.retain(|_, move_reason| *move_reason == MoveReason::Grow && is_calm);
         if is_calm && now.is_multiple_of(GROWTH_INTERVAL) {
@@ -143,108 +203,62 @@ impl Queue {
         &mut self,
         now: Ticks,
         mut round: Round<'a>,
-        mut lines: Lines<'a>,
+        lines: Lines<'a>,
     ) -> Option<(JobId, Placing)> {
-        let seen = &self.seen;
-        let has_run = |ticks| move |epoch: &Epoch| now - seen[&epoch.id] >= ticks;
-        let stunted = round.find_stunted(&lines, has_run(UNDISTURBED));
+        let stunted = round.find_stunted(&lines, |epoch| self.has_run(now, epoch, UNDISTURBED));
         self.moves = stunted.map(|id| (id, MoveReason::Grow)).into_iter().collect();
 
         let mut users: Vec<_> = lines.keys().copied().collect();
         let key = |user: &str| (round.shares[user].standing(), lines[user][0].turn());
         users.sort_by(|a, b| key(a).partial_cmp(&key(b)).expect("standings are finite"));
-        let first = |user: &'a str| Some((user, lines[user].iter().find_map(Entry::job)?));
-        let mut firsts: Vec<_> = users.iter().copied().filter_map(first).collect();
-        firsts.retain(|(_, (id, _))| self.rests.get(id).is_none_or(|rest| !rest.lasts(now)));
-        let since = |id: JobId| self.blocked.get(&id).copied().unwrap_or(now);
-        self.blocked = firsts.iter().map(|&(_, (id, _))| (id, since(id))).collect();
-        let has_waited =
-            |id, ticks| self.blocked.get(&id).is_some_and(|since| now - since >= ticks);
-
-        // A user who has nothing is not kept waiting by those who have more than their due.
-        let has_nothing = |user: &str| round.shares[user].cores == 0.0;
-        let victims = |user, job| {
-            let spared = if has_nothing(user) { SETTLED } else { UNDISTURBED };
-            round.find_victims(user, job, has_run(spared))
-        };
-        self.urgent.retain(|id| self.blocked.contains_key(id));
-        let needy =
-            firsts.iter().find(|(user, (id, _))| has_nothing(user) && has_waited(*id, PROMPT));
-        if let Some(&(user, (id, job))) = needy
-            && round.place(user, job, &round.offers).is_none()
-            && let Some(Ousting { is_swap, .. }) = victims(user, job)
-            // While short jobs come and go, its turn may come with no swap.
-            && (!is_swap || round.running().all(|(_, epoch)| has_run(SETTLED)(epoch)))
-        {
-            self.urgent.insert(id);
+        let free = round.offers.clone();
+        let next = self.serve_the_pressing(now, &mut round, &lines, &users);
+        let next = next.or_else(|| self.first_that_fits(now, &mut round, &lines, &users));
+        let is_held = |(was, is): (&Offer, &Offer)| was.free != is.free;
+        if next.is_none() && free.iter().zip(&round.offers).any(is_held) {
+            let first = |user| Some((user, lines[user].iter().find_map(Entry::job)?));
+            let firsts = users.iter().copied().filter_map(first).take(MOST_ATTEMPTS);
+            let kept_out =
+                firsts.filter(|(user, (_, job))| round.place(user, job, &free).is_some());
+            self.kept_out = kept_out.map(|(_, (id, _))| id).collect();
         }
-        let is_overdue = |id| has_waited(id, OVERDUE) || self.urgent.contains(&id);
+        next
+    }
 
-        // However good the standing of those who keep coming, a user who is owed cores gets them.
-        let owed =
-            firsts.iter().filter(|(user, (id, _))| is_overdue(*id) && round.shares[user].is_owed());
-        let mut has_reserved = false;
-        if let Some(&(user, (id, job))) =
-            owed.min_by_key(|(_, (id, job))| (self.blocked[id], job.turn))
-        {
-            if let Some(placing) = round.place(user, job, &round.offers) {
-                return Some((id, placing));
-            }
-            let Ousting { epochs, seats, is_swap } = victims(user, job).unwrap_or_default();
-            let is_swapped =
-                |job: &Job| is_swap && job.epoch().is_some_and(|it| epochs.contains(&it.id));
-            for (&id, _) in round.ledger.jobs.iter().filter(|(_, job)| is_swapped(job)) {
-                self.rests.entry(id).or_default().begin(now);
-            }
-            if let Some(rest) = self.rests.get_mut(&id).filter(|_| is_swap) {
-                rest.take_turn_back();
-            }
-            self.moves.extend(epochs.into_iter().map(|epoch| (epoch, MoveReason::Share)));
-            match seats.is_empty() {
-                true => round.reserve(user, job),
-                false => take(&mut round.offers, &seats),
-            }
-            has_reserved = true;
-            lines.values_mut().for_each(|line| line.retain(|e| e.job().is_none_or(|j| j.0 != id)));
-        }
-
-        // A job that a fault has stopped had its turn already, and others must not take its machines.
-        let jobs = lines
-            .iter()
-            .flat_map(|(&user, line)| line.iter().filter_map(move |e| Some((user, e.job()?))));
-        let mut displaced: Vec<_> = jobs.filter(|(_, (_, job))| is_displaced(job)).collect();
-        displaced.sort_by_key(|(_, (_, job))| job.turn);
-        displaced.truncate(MOST_ATTEMPTS);
-        for &(user, (id, job)) in &displaced {
-            if let Some(placing) = round.place(user, job, &round.offers) {
-                return Some((id, placing));
-            }
-        }
-        if let Some(&(user, (_, job))) = displaced.first() {
-            round.reserve(user, job);
-        }
-
-        let mut attempts = 0;
-        for user in users {
-            let mut tried = Vec::new();
+    fn first_that_fits(
+        &self,
+        now: Ticks,
+        round: &mut Round,
+        lines: &Lines,
+        users: &[&str],
+    ) -> Option<(JobId, Placing)> {
+        // Each user has attempts of their own, so that one's many jobs cannot use up another's.
+        let attempts = (4 * MOST_ATTEMPTS).div_ceil(users.len());
+        for &user in users {
+            let (mut tried, mut is_overdue) = (Vec::new(), false);
             for entry in &lines[user] {
                 let Some((id, job)) = entry.job() else {
                     take(&mut round.offers, entry.seats());
                     continue;
                 };
-                let shape = (job.spec.program, job.spec.options.rank_bytes, &job.spec.layout);
-                if job.setbacks.is_empty() && tried.contains(&shape) {
+                if self.is_held(id) {
                     continue;
-                } else if attempts == MOST_ATTEMPTS
-                    || round.offers.iter().all(|o| o.free.cores == 0)
-                {
-                    return None;
-                } else if let Some(placing) = round.place(user, job, &round.offers) {
-                    return Some((id, placing));
-                } else if is_overdue(id) && !std::mem::replace(&mut has_reserved, true) {
-                    round.reserve(user, job);
                 }
-                attempts += 1;
+                is_overdue |= self.has_waited(now, id, OVERDUE) || self.is_resting(now, id);
+                let Spec { program, ranks, options, layout, .. } = &job.spec;
+                let is_as_submitted = job.setbacks.is_empty() && job.blames.is_empty();
+                let shape = (program, ranks, options.rank_bytes, layout, job.build());
+                let shape = is_as_submitted.then_some(shape);
+                if tried.len() == attempts || (is_as_submitted && tried.contains(&shape)) {
+                    continue;
+                } else if round.offers.iter().all(|offer| offer.free.cores == 0) {
+                    return None;
+                }
+                let placing = round.place(user, job, &round.offers);
+                let squeezed = || is_overdue.then(|| round.squeeze(user, job)).flatten();
+                if let Some(placing) = placing.or_else(squeezed) {
+                    return Some((id, placing));
+                }
                 tried.push(shape);
             }
         }
@@ -273,6 +287,8 @@ impl Queue {
         let ends = ledger.predecessors.values().map(|predecessor| predecessor.ended);
         let stamps: BTreeSet<_> = ledger.epochs().map(|epoch| epoch.id).chain(ends).collect();
         self.rests.retain(|id, _| ledger.jobs.get(id).is_some_and(Job::is_live));
+        self.started.retain(|id, _| ledger.jobs.get(id).is_some_and(Job::is_live));
+        self.asked.retain(|stamp, _| stamps.contains(stamp));
         self.seen.retain(|stamp, _| stamps.contains(stamp));
         stamps.into_iter().for_each(|stamp| _ = self.seen.entry(stamp).or_insert(now));
     }
@@ -302,6 +318,9 @@ impl Queue {
             if (now - self.seen[&predecessor.ended]).max(ticks(latest.saturating_sub(ended)))
                 <= kept
                 && !ready.iter().any(follows)
+                && series
+                    .as_ref()
+                    .is_none_or(|it| ledger.conclusion(user, it, predecessor.ended).is_none())
             {
                 lines.entry(user).or_default().push(Entry::Heir(predecessor));
             }

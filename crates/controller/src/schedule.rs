@@ -12,10 +12,11 @@ use super::queue::{MoveReason, Queue, is_small};
 use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus, searches};
 use crate::metrics::METRICS;
-use ebbtide_contract::Crew;
+use ebbtide_contract::{Crew, Size};
 use ebbtide_protocol::timeouts::{
     ABSENCE_NOTED, DOUBTFUL, EXPIRY_INTERVAL, GATHERING, INPUTS_SOUGHT, LONGEST_BACKOFF,
-    MACHINES_AWAITED, PROMPT, RESUMED, SETTLED, SHUNNED, STATE_AWAITED, TICK, Ticks, UNATTENDED,
+    MACHINES_AWAITED, MEMORY_AWAITED, OVERDUE, PROMPT, RESUMED, SETTLED, SHUNNED, STATE_AWAITED,
+    TICK, Ticks, UNATTENDED,
 };
 use ebbtide_protocol::{Error, JobId, Stage};
 use ebbtide_store::Backlog;
@@ -300,7 +301,7 @@ impl SoftState {
         {
             self.disks.note(self.detector.now, job);
         }
-        let mut offers = self.offers(ledger);
+        let offers = self.offers(ledger);
         self.settled_for.take_if(|up| *up != offers.len());
         let full_since = self.disks.all_full_since(&offers);
         let has_sick = self.has_sick(ledger);
@@ -328,6 +329,14 @@ impl SoftState {
                 self.waits.insert(id, "waiting for a machine that has its build".into());
                 continue;
             }
+            let has_its_memory =
+                |it: &Offer| it.member.capacity.memory_bytes >= job.spec.search_bytes();
+            if job.is_search() && !offers.is_empty() && !offers.iter().any(has_its_memory) {
+                let needed = Size(job.spec.search_bytes());
+                self.waits.insert(id, format!("waiting for a machine that has {needed}").into());
+                self.outsized.insert(id);
+                continue;
+            }
             if awaits_larger(job, &offers) {
                 self.outsized.insert(id);
                 continue;
@@ -340,22 +349,20 @@ impl SoftState {
                 }
                 Verdict::GiveUp(reason) => return vec![Command::Stop(id, Error::Full(reason))],
             }
-            let machines = job.spec.layout.machines.unwrap_or(1).min(job.spec.ranks as usize);
+            let machines = job.spec.layout.machines.unwrap_or(0).min(job.spec.ranks as usize);
             if machines > offers.len() && job.epochs == 0 && !job.is_search() {
-                let short =
-                    format!("{machines} machines were asked for, and {} are up", offers.len());
-                let are_known = machines <= ledger.workforce().count();
-                if waited < MACHINES_AWAITED && !(are_known && self.settled_for.is_some()) {
+                if waited < MACHINES_AWAITED && self.settled_for.is_none() {
+                    let short =
+                        format!("{machines} machines were asked for, and {} are up", offers.len());
                     self.waits.insert(id, short.into());
                     continue;
-                } else if !are_known {
-                    return vec![Command::Stop(id, Error::Refused(short))];
                 }
                 self.settled_for = Some(offers.len());
             }
-            let wait = match has_sick && offers.is_empty() {
-                true => "waiting for a machine whose disk works",
-                false => "waiting for cores or memory to come free",
+            let wait = match (offers.is_empty(), has_sick) {
+                (true, true) => "waiting for a machine whose disk works",
+                (true, false) => "waiting for a machine, since none that runs jobs is in service",
+                (false, _) => "waiting for cores or memory to come free",
             };
             self.waits.insert(id, wait.into());
             ready.push((id, job));
@@ -363,11 +370,14 @@ impl SoftState {
         let searches = Vec::from_iter(ready.extract_if(.., |(_, job)| job.is_search()));
         let now = self.detector.now;
         let has_waited = |id, job: &Job| now - self.queued[&(id, job.changed)] >= PROMPT;
+        let mut overdue = searches.clone();
+        overdue.retain(|&(id, job)| now - self.queued[&(id, job.changed)] >= OVERDUE);
         let is_settled =
             |epoch: &Epoch| self.running.get(&epoch.id).is_some_and(|at| now - at >= SETTLED);
         if !searches.is_empty()
+            && let mut unheld = self.queue.unheld(&offers)
             && let mut starts =
-                self.turns.start(now, ledger, searches, &mut offers, has_waited, is_settled)
+                self.turns.start(now, ledger, searches, &mut unheld, has_waited, is_settled)
             && !starts.is_empty()
         {
             for start in &mut starts {
@@ -391,7 +401,11 @@ impl SoftState {
                 return Vec::new();
             }
         }
-        let chosen = self.queue.choose(self.detector.now, ledger, ready, offers);
+        let chosen = self.queue.choose(self.detector.now, ledger, ready, &overdue, offers);
+        for &id in &self.queue.kept_out {
+            let held = "waiting briefly, while the free machines are held for a job ahead of it";
+            self.waits.insert(id, held.into());
+        }
         let begin = |(job, Placing { seats, is_shrunk })| Command::Begin {
             job,
             seats,
@@ -443,7 +457,12 @@ impl SoftState {
 
 /// The first setback is retried at once.
 fn backoff(job: &Job) -> Ticks {
+    let kills = job.setbacks.iter().filter(|it| matches!(it.cause, Cause::OutOfMemory(_))).count();
     match job.setbacks.last().map(|setback| setback.cause) {
+        // Each such kill has starved its whole machine, and may have hit other processes first.
+        Some(Cause::OutOfMemory(_)) if kills >= 3 => {
+            (MEMORY_AWAITED.0 << (kills - 3).min(16)).min(MEMORY_AWAITED.1)
+        }
         None
         | Some(
             Cause::Departure

@@ -5,9 +5,8 @@
 use super::ledger::{Boot, Cause, Command, Epoch, Job, Ledger, Seat, Stamp};
 use super::placement::{Offer, take};
 use super::rests::Rest;
-use ebbtide_contract::Size;
 use ebbtide_protocol::timeouts::Ticks;
-use ebbtide_protocol::{Capacity, Error, JobId};
+use ebbtide_protocol::{Capacity, JobId};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,12 +55,9 @@ impl Turns {
             ((is_resting(job), level(ledger, owner(job), *count - 1)), id, job)
         }));
         ready.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("weights are positive"));
-        ready.retain(|&(.., job)| {
-            let has_made_way = job.setbacks.last().is_some_and(|it| it.cause == Cause::Moved);
-            !has_made_way || ledger.awaited_by(job).is_none()
-        });
+        ready.retain(|&(.., job)| !is_at_rest(ledger, job));
         let starts = Vec::from_iter(
-            ready.iter().filter_map(|&(_, id, job)| begin(ledger, id, job, offers, &mut held)),
+            ready.iter().filter_map(|&(_, id, job)| begin(id, job, offers, &mut held)),
         );
         if !starts.is_empty() || !self.asked.is_empty() {
             return starts;
@@ -96,6 +92,12 @@ impl Turns {
     }
 }
 
+/// One that has made way has nothing to do until its gradient has ended.
+fn is_at_rest(ledger: &Ledger, search: &Job) -> bool {
+    let has_made_way = search.setbacks.last().is_some_and(|it| it.cause == Cause::Moved);
+    has_made_way && ledger.awaited_by(search).is_some()
+}
+
 fn owner(job: &Job) -> &str {
     job.spec.search.as_ref().map_or("", |search| &search.owner)
 }
@@ -111,20 +113,12 @@ fn fits(bytes: u64, Offer { member, free, .. }: &Offer, held: u64, freed: u64) -
 }
 
 fn begin(
-    ledger: &Ledger,
     id: JobId,
     job: &Job,
     offers: &mut [Offer],
     held: &mut BTreeMap<Boot, u64>,
 ) -> Option<Command> {
     let memory_bytes = job.spec.search_bytes();
-    let most = ledger.workforce().map(|member| member.capacity.memory_bytes).max();
-    let hoped = most.max(job.spec.accepted_with.map(|memory| memory.first_bytes));
-    if let Some(most) = hoped.filter(|&most| most < memory_bytes) {
-        let (needed, most) = (Size(memory_bytes), Size(most));
-        let why = format!("the search needs {needed} of one machine, and the largest has {most}");
-        return Some(Command::Stop(id, Error::Refused(why)));
-    }
     let has_room = |it: &&Offer| {
         it.member.may_run(job)
             && fits(memory_bytes, it, held.get(&it.member.boot).copied().unwrap_or(0), 0)
@@ -179,4 +173,38 @@ pub fn make_way(ledger: &Ledger, has_waited: impl Fn(JobId, &Job) -> bool) -> Op
         let is_idle = busy.all(|seat| seat.boot != epoch.seats[0].boot);
         is_idle.then_some(epoch.id)
     })
+}
+
+/// The youngest job of other users whose memory would give room to a search, if its user runs nothing.
+pub fn job_in_the_way(
+    ledger: &Ledger,
+    search: &Job,
+    offers: &[Offer],
+    is_settled: impl Fn(&Epoch) -> bool,
+) -> Option<(JobId, Stamp)> {
+    let running = || ledger.jobs.iter().filter_map(|(&id, job)| Some((id, job, job.epoch()?)));
+    let is_own = |job: &Job| job.claimants().any(|user| user == owner(search));
+    if is_at_rest(ledger, search) || running().any(|(_, job, _)| is_own(job)) {
+        return None;
+    }
+    let mut held = BTreeMap::<Boot, u64>::new();
+    for seat in ledger.epochs().filter(|epoch| epoch.is_search()).flat_map(|epoch| &epoch.seats) {
+        *held.entry(seat.boot).or_default() += seat.share.memory_bytes;
+    }
+    let has_room = |offer: &Offer, freed| {
+        let free = Capacity { memory_bytes: offer.free.memory_bytes + freed, ..offer.free };
+        let held = held.get(&offer.member.boot).copied().unwrap_or(0);
+        offer.member.may_run(search)
+            && fits(search.spec.search_bytes(), &Offer { free, ..offer.clone() }, held, 0)
+    };
+    if offers.iter().any(|offer| has_room(offer, 0)) {
+        return None;
+    }
+    let gives_room = |seat: &Seat| {
+        let place = offers.binary_search_by_key(&seat.boot, |offer| offer.member.boot);
+        place.is_ok_and(|place| has_room(&offers[place], seat.share.memory_bytes))
+    };
+    let settled = running().filter(|(.., epoch)| epoch.cores() > 0 && is_settled(epoch));
+    let in_the_way = settled.filter(|(.., epoch)| epoch.seats.iter().any(gives_room));
+    in_the_way.map(|(id, _, epoch)| (id, epoch.id)).max_by_key(|&(_, epoch)| epoch)
 }

@@ -1,9 +1,11 @@
 //! The ledger and placement by themselves. `tests/simulation` runs them in whole clusters.
 
+mod day;
 mod efforts;
 mod express;
 mod fairness;
 mod forecasts;
+mod holds;
 mod lab;
 mod mergers;
 mod restores;

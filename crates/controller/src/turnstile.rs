@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// As many turns for each user who is asking.
 pub struct Turns {
@@ -25,6 +25,33 @@ impl Turns {
         let turns = turns.unwrap_or_else(|| Arc::new(Semaphore::new(self.each)));
         users.insert(user.into(), Arc::downgrade(&turns));
         turns
+    }
+}
+
+/// Slots that are held for long. Users get them by turns, and a few users cannot hold them all.
+pub struct Slots {
+    all: Arc<Semaphore>,
+    firsts: Turns,
+    further: Arc<Semaphore>,
+}
+
+/// It is given back when dropped.
+pub type Slot = [OwnedSemaphorePermit; 2];
+
+impl Slots {
+    /// Only `further` of them go to users who have one already.
+    pub fn new(all: usize, further: usize) -> Self {
+        let [all, further] = [all, further].map(Semaphore::new).map(Arc::new);
+        Self { all, firsts: Turns::new(1), further }
+    }
+
+    pub async fn take(&self, user: &str) -> Slot {
+        let leave = tokio::select! {
+            biased;
+            first = self.firsts.of(user).acquire_owned() => first,
+            further = self.further.clone().acquire_owned() => further,
+        };
+        [leave, self.all.clone().acquire_owned().await].map(|it| it.expect("it is never closed"))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Upgrading one node at a time: when the cluster takes up a new build, and when a job must.
 
 use super::Controller;
-use super::ledger::{Command, Job, Ledger, Member, State};
+use super::ledger::{Cause, Command, Job, Ledger, Member, Setback, State};
 use ebbtide_protocol::timeouts::{BUILD_AWAITED, Ticks};
 use ebbtide_protocol::{Build, Error, JobId, Result, stored};
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,7 +61,12 @@ impl Upgrades {
         let is_other = |(_, job): &(_, &Job)| job.is_live() && job.build() != usual;
         for (&id, job) in ledger.jobs.iter().filter(is_other) {
             let has_it = |member: &Member| member.has_build(job.build());
-            let is_cramped = job.shortages().count() > 1 && !at_hand().all(has_it);
+            // The memory or the compiler that it lacks may be on a machine without its build.
+            let is_unhelped =
+                |it: &Setback| matches!(it.cause, Cause::HoldersAway { .. } | Cause::CutOff(_));
+            let lacks = job.shortages().count() > 1
+                || (!has_work_to_lose(job) && job.setbacks.last().is_some_and(is_unhelped));
+            let is_cramped = lacks && !at_hand().all(has_it);
             if at_hand().any(has_it) && !is_cramped {
                 continue;
             }

@@ -8,6 +8,7 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use ebbtide_controller::Slots;
 use ebbtide_node::Node;
 use ebbtide_protocol::http::{
     CHECKSUM_HEADER, LEADERLESS_HEADER, LENGTH_HEADER, RESULT_PART_BYTES,
@@ -17,12 +18,11 @@ use ebbtide_store::blocking;
 use futures::{FutureExt, StreamExt};
 use serde::Deserialize;
 use serde_json::json;
-use std::sync::Arc;
-use tokio::sync::Semaphore;
+use std::sync::{Arc, LazyLock};
 use tokio_util::io::ReaderStream;
 
 /// Drawing takes twice a result's part, out of the memory that the node has not given to jobs.
-static DRAWING: Semaphore = Semaphore::const_new(2);
+static DRAWING: LazyLock<Slots> = LazyLock::new(|| Slots::new(2, 0));
 /// The rest are only named.
 const MAPS_AT_ONCE: usize = 6;
 
@@ -111,7 +111,7 @@ async fn maps(
     Path(job): Path<JobId>,
     Query(Choice { name, layer }): Query<Choice>,
 ) -> Result<Response> {
-    let _turn = DRAWING.acquire().await;
+    let _turn = DRAWING.take(&user.0).await;
     let (mut permit, mut reader) = (node.permit(job), Reader::open(&node, &user.0, job).await?);
     let maps = blocking(|| {
         let saved = reader.skim()?;

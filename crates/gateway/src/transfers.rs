@@ -5,7 +5,7 @@
 
 use axum::body::Body;
 use bytes::Bytes;
-use ebbtide_controller::Turns;
+use ebbtide_controller::{Slots, Turns};
 use ebbtide_node::{Permit, Unnamed};
 use ebbtide_protocol::timeouts::TRANSFER_PATIENCE;
 use ebbtide_protocol::{At, Error, Result};
@@ -21,6 +21,8 @@ const TURNS_OF_A_USER: usize = 8;
 const MEMORY_BYTES: u32 = 256 << 20;
 /// Bodies outside that budget. Each has up to eight of the store's chunks in memory.
 const STREAMS: usize = 24;
+/// Those of them that may go to users who have one already. Two users can have all their turns.
+const FURTHER_STREAMS: usize = 2 * (TURNS_OF_A_USER - 1);
 /// A connection's own buffers take as much, so a body of this size needs no turn.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -28,7 +30,7 @@ pub struct Transfers {
     pub scratch: PathBuf,
     turns: Turns,
     memory: Arc<Semaphore>,
-    streams: Arc<Semaphore>,
+    streams: Slots,
 }
 
 /// Leave to move one body, for as long as it is kept.
@@ -40,7 +42,8 @@ pub struct Turn {
 
 impl Transfers {
     pub fn new(scratch: PathBuf) -> Self {
-        let [memory, streams] = [MEMORY_BYTES as usize, STREAMS].map(Semaphore::new).map(Arc::new);
+        let memory = Arc::new(Semaphore::new(MEMORY_BYTES as usize));
+        let streams = Slots::new(STREAMS, FURTHER_STREAMS);
         Self { scratch, turns: Turns::new(TURNS_OF_A_USER), memory, streams }
     }
 
@@ -53,8 +56,8 @@ impl Transfers {
         match u32::try_from(bytes).ok().and_then(whole) {
             Some(memory) => Turn { is_in_memory: true, permits: vec![own, memory] },
             None => {
-                let stream = wait_for(self.streams.clone(), 1).await;
-                Turn { is_in_memory: false, permits: vec![own, stream] }
+                let [leave, stream] = self.streams.take(user).await;
+                Turn { is_in_memory: false, permits: vec![own, leave, stream] }
             }
         }
     }
@@ -113,4 +116,15 @@ pub fn receive(body: Body) -> impl Stream<Item = Result<Bytes>> + Send + Unpin {
         Ok(piece?.map(|piece| (piece, rest)))
     });
     pieces.boxed()
+}
+
+#[test]
+fn users_with_slow_links_leave_streams_for_the_others() {
+    use futures::FutureExt;
+    let transfers = Transfers::new(PathBuf::new());
+    let turn = |user: usize| transfers.turn(&user.to_string(), 1 << 30).now_or_never();
+    let held = Vec::from_iter(
+        (0..8).map(|user| Vec::from_iter((0..TURNS_OF_A_USER).filter_map(|_| turn(user)))),
+    );
+    assert_eq!(Vec::from_iter(held.iter().map(Vec::len)), [8, 8, 1, 1, 1, 1, 1, 1]);
 }

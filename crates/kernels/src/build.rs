@@ -154,8 +154,9 @@ fn compile(text: String, isa: Isa, cache: &Path) -> Result<Vec<u8>, Error> {
 }
 
 fn run_compiler(work: &Path, isa: Isa, cache: &Path) -> Result<(), Error> {
-    /// In the words of rustc, and of a `cc` that stands between them.
-    const KILLED_LINKER: [&str; 2] = ["failed: signal: 9 ", "terminated with signal 9 "];
+    /// In the words of rustc, and of the `collect2` and `cc` that may stand between them.
+    const KILLED_LINKER: [&str; 3] =
+        ["failed: signal: 9 ", "terminated with signal 9 ", "Killed signal terminated program"];
     let failed = |source| Error::Io { path: cache.into(), source };
     // Each unit costs as much as a small kernel, so there are only enough to keep the cores busy.
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -170,9 +171,10 @@ fn run_compiler(work: &Path, isa: Isa, cache: &Path) -> Result<(), Error> {
     let complaint = String::from_utf8_lossy(&output.stderr);
     match output.status.code() {
         Some(0) => Ok(()),
+        None if crate::compiler::was_killed(output.status) => Err(Error::Killed),
         None => Err(failed(io::Error::other(format!("rustc ended with {}", output.status)))),
         Some(_) if KILLED_LINKER.iter().any(|words| complaint.contains(words)) => {
-            Err(failed(io::Error::other("the linker died of SIGKILL")))
+            Err(Error::Killed)
         }
         Some(_) => {
             // A full disk is the machine's fault, which rustc and its linker report in many ways.

@@ -3,8 +3,9 @@
 use crate::Error;
 use semver::Version;
 use std::env;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 
 /// The first with stable AVX-512 intrinsics.
 pub(crate) const OLDEST: Version = Version::new(1, 89, 0);
@@ -15,6 +16,17 @@ pub struct Compiler {
     has_linker: bool,
 }
 
+enum Fault {
+    Unfit(String),
+    /// That tells nothing of the program.
+    Killed,
+}
+
+pub(crate) fn was_killed(status: ExitStatus) -> bool {
+    const SIGKILL: i32 = 9;
+    status.signal() == Some(SIGKILL)
+}
+
 impl Compiler {
     /// The first that is new enough. rustup chooses a toolchain by folder, so each is asked in
     /// the `dir` where it will run.
@@ -23,7 +35,10 @@ impl Compiler {
         for program in candidates() {
             match Self::examine(&program, dir) {
                 Ok(compiler) => return Ok(compiler),
-                Err(fault) => faults += &format!("  {}: {fault}\n", program.display()),
+                Err(Fault::Killed) => return Err(Error::Killed),
+                Err(Fault::Unfit(fault)) => {
+                    faults += &format!("  {}: {fault}\n", program.display())
+                }
             }
         }
         Err(Error::NoCompiler(faults))
@@ -38,21 +53,24 @@ impl Compiler {
         command
     }
 
-    fn examine(program: &Path, dir: &Path) -> Result<Self, String> {
+    fn examine(program: &Path, dir: &Path) -> Result<Self, Fault> {
         let ask = |question: &str| {
             let output = Command::new(program).arg(question).current_dir(dir).output();
-            let output = output.map_err(|error| error.to_string())?;
+            let output = output.map_err(|error| Fault::Unfit(error.to_string()))?;
             let first_line = |text| String::from_utf8_lossy(text).lines().take(1).collect();
             match output.status.success() {
-                true => Ok::<String, String>(first_line(&output.stdout)),
-                false => Err(format!("{} ({})", first_line(&output.stderr), output.status)),
+                true => Ok::<String, Fault>(first_line(&output.stdout)),
+                false if was_killed(output.status) => Err(Fault::Killed),
+                false => {
+                    Err(Fault::Unfit(format!("{} ({})", first_line(&output.stderr), output.status)))
+                }
             }
         };
         let banner = ask("--version")?;
         match banner.split(' ').nth(1).map(Version::parse) {
             Some(Ok(version)) if version >= OLDEST => {}
-            Some(Ok(version)) => return Err(format!("version {version} is too old")),
-            _ => return Err(format!("it calls itself `{banner}`")),
+            Some(Ok(version)) => return Err(Fault::Unfit(format!("version {version} is too old"))),
+            _ => return Err(Fault::Unfit(format!("it calls itself `{banner}`"))),
         }
         let linker = Path::new(&ask("--print=target-libdir")?).with_file_name("bin/rust-lld");
         Ok(Self { program: program.into(), has_linker: linker.exists() })

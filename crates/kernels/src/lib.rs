@@ -40,6 +40,8 @@ pub enum Error {
     NoCompiler(String),
     #[error("rustc could not build the kernels:\n{0}")]
     Compile(String),
+    #[error("the compiler or its linker died of SIGKILL")]
+    Killed,
     #[error("cannot write kernels to {}: {source}", path.display())]
     Io { path: std::path::PathBuf, source: std::io::Error },
     #[error("cannot load the kernels: {0}")]

@@ -10,7 +10,7 @@ use ebbtide_controller::ledger::DURABLE_COPIES;
 use ebbtide_protocol::orders::{Compilation, Compiled, check_room_to_compile};
 use ebbtide_protocol::stored::name_of;
 use ebbtide_protocol::timeouts::COMPILED_SILENCE;
-use ebbtide_protocol::{Spec, Vectors, wire};
+use ebbtide_protocol::{Error, Spec, Vectors, wire};
 use ebbtide_store::{Blob, Copies, Hash, RESERVE_BYTES, blocking};
 use serde::de::DeserializeOwned;
 use tokio::task::JoinHandle;
@@ -26,6 +26,8 @@ pub struct Entries<'a> {
     pub build: u32,
     /// As in a [`Compilation`].
     pub is_careful: bool,
+    /// Whether the job has been accepted, so that a cluster with no compiler only makes it wait.
+    pub awaits_compiler: bool,
 }
 
 impl Entries<'_> {
@@ -56,9 +58,22 @@ impl Entries<'_> {
         if let Some(kernels) = self.pull(Some(vectors)).await {
             return Ok(kernels);
         }
-        let kernels = self.node.build(self.build, &job.source, vectors).await?;
+        let kernels =
+            self.node.build(self.build, &job.source, vectors, self.awaits_compiler).await?;
         self.keep(Some(vectors), &kernels);
         Ok(kernels)
+    }
+
+    /// Fails if no member has a compiler, and the job's kernels are not to be had without one.
+    pub async fn check_compiler(&self, job: &Compiled) -> Result<(), Error> {
+        if self.spec.options.compiled
+            && self.node.knows_of_no_compiler(self.build).await
+            && let Err(EpochError::Fatal(error @ Error::Rejected(_))) =
+                self.kernels(job, self.node.me.capacity.vectors).await
+        {
+            return Err(error);
+        }
+        Ok(())
     }
 
     /// Of the job, or of its kernels for some processors.

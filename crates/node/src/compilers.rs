@@ -23,6 +23,7 @@ impl Node {
         build: u32,
         source: &Bytes,
         vectors: Vectors,
+        awaits_compiler: bool,
     ) -> Result<Bytes, EpochError> {
         let here = self.build_here(build, source.clone(), vectors).await;
         let Err(EpochError::Fatal(Error::Rejected(why))) = &here else { return here };
@@ -33,6 +34,9 @@ impl Node {
         let away = |reason| EpochError::setback(membership.unanswered(), reason);
         let other = match self.node_with_compiler(build).await {
             Ok(Some(other)) => other,
+            Ok(None) if awaits_compiler => {
+                return Err(away(format!("waiting for a machine with a compiler, since {why}")));
+            }
             Ok(None) => return here,
             Err(silence) => return Err(away(format!("waiting, since {silence}, and {why}"))),
         };
@@ -109,19 +113,28 @@ impl Node {
         blocking(|| self.host.has_compiler())
     }
 
-    /// Gives `None` only if every member has said no.
+    pub(super) async fn knows_of_no_compiler(&self, build: u32) -> bool {
+        !self.has_compiler() && self.node_with_compiler(build).await == Ok(None)
+    }
+
+    /// Gives `None` only if every member has said no, whichever builds it has.
     async fn node_with_compiler(&self, build: u32) -> Result<Option<String>> {
-        let mut members = self.known.borrow().roster.members.clone();
-        members.retain(|member| member.has_build(build));
-        let ask = |address: String, is_down: bool| async move {
+        let members = self.known.borrow().roster.members.clone();
+        let ask = |address: String, is_down: bool, has_build: bool| async move {
             if is_down {
                 return Err(Error::Unavailable(format!("node {address} is down")));
             }
             let has: bool =
                 self.calls.call(&address, Request::HasCompiler, COMPILER_QUERY_PATIENCE).await?;
+            if has && !has_build {
+                let why = format!("node {address} has a compiler but not the job's build");
+                return Err(Error::Unavailable(why));
+            }
             Ok(has.then_some(address))
         };
-        let asked = members.iter().map(|m| ask(m.address.clone(), m.down_since.is_some()));
+        let asked = members
+            .iter()
+            .map(|m| ask(m.address.clone(), m.down_since.is_some(), m.has_build(build)));
         let mut answers = stream::iter(Vec::from_iter(asked)).buffer_unordered(ASKED_AT_ONCE);
         let mut verdict = Ok(None);
         while let Some(answer) = answers.next().await {

@@ -410,12 +410,10 @@ impl Lead {
             {
                 EpochError::setback(Cause::Full(by.boot), reason)
             }
-            EpochError::Setback(Setback { cause: Cause::Struck(None), reason })
-                if self.is_patient() =>
-            {
+            EpochError::Setback(Setback { cause: Cause::Struck(None), reason }) => {
                 EpochError::setback(Cause::Struck(Some(by.boot)), reason)
             }
-            EpochError::Setback(Setback { cause: Cause::Crash | Cause::Struck(None), reason }) => {
+            EpochError::Setback(Setback { cause: Cause::Crash, reason }) => {
                 EpochError::setback(Cause::CrashOn(by.boot), reason)
             }
             EpochError::Setback(Setback { cause: Cause::Unexplained(None), reason }) => {

@@ -5,33 +5,49 @@ use super::compiled::Entries;
 use super::epoch_error::EpochError;
 use super::lead::is_refusal;
 use super::worker_process::WorkerProcess;
-use ebbtide_controller::LeaderRequest;
+use ebbtide_contract::Size;
 use ebbtide_controller::ledger::{Applied, Command, Prospect};
+use ebbtide_controller::{LeaderRequest, Slot, Slots};
 use ebbtide_protocol::orders::{Event, Order, Room};
 use ebbtide_protocol::stored::name_of;
-use ebbtide_protocol::timeouts::{LEADING_HOLD, PREPARING_PATIENCE, SCREENING_PATIENCE};
+use ebbtide_protocol::timeouts::{
+    JOINING_AWAITED, LEADING_HOLD, PREPARING_PATIENCE, SCREENING_PATIENCE, SMALL_WORK, TICK,
+};
 use ebbtide_protocol::{Error, JobId, Memory, Result, Spec, Stage};
 use ebbtide_store::{Blob, Hash};
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// The workers use cores and memory that no job has been given.
 const AT_ONCE: usize = 2;
 const PASSES_KEPT: usize = 1000;
 
 pub struct Screening {
-    turns: Semaphore,
+    /// A user has one at a time, and so cannot hold up the others.
+    turns: Slots,
+    /// One more for small jobs, which must start at once while large ones are being planned.
+    express: Slots,
     /// A calibration or an ensemble asks about the same again and again. A doubt is not kept.
     passed: Mutex<VecDeque<(Hash, u64)>>,
 }
 
 impl Default for Screening {
     fn default() -> Self {
-        Self { turns: Semaphore::new(AT_ONCE), passed: Mutex::default() }
+        let (turns, express) = (Slots::new(AT_ONCE, 0), Slots::new(1, 0));
+        Self { turns, express, passed: Mutex::default() }
+    }
+}
+
+impl Screening {
+    async fn turn(&self, user: &str, is_small: bool) -> Slot {
+        tokio::select! {
+            biased;
+            turn = self.turns.take(user) => turn,
+            turn = self.express.take(user), if is_small => turn,
+        }
     }
 }
 
@@ -55,49 +71,93 @@ impl Node {
         program: Blob,
         is_followed: bool,
     ) -> Result<Option<Unfinished>> {
+        let deadline = Instant::now() + SCREENING_PATIENCE;
         let ask = LeaderRequest::Prospect(user.into(), Box::new(spec.clone()));
-        let Some(Prospect { machines, may_wait, has_checkpoints, disk_bytes }) =
-            self.ask_leader(ask).await?
-        else {
+        let mut prospect: Option<Prospect> = self.ask_leader(ask.clone()).await?;
+        if prospect.as_ref().is_some_and(|it| !it.has_checkpoints)
+            && self.await_machines(spec).await?
+        {
+            prospect = self.ask_leader(ask).await?;
+        }
+        let Some(Prospect { machines, may_wait, has_checkpoints, disk_bytes }) = prospect else {
             return Ok(None);
         };
         let mut seats = spec.layout.roomiest(machines, spec.ranks);
-        spec.accepted_with = (!seats.is_empty()).then(|| Memory::of(&seats, spec.ranks));
+        // With no machine to go by, it may hope for any.
+        let boundless = Memory { first_bytes: u64::MAX, usable_bytes: u64::MAX };
+        let memory = if seats.is_empty() { boundless } else { Memory::of(&seats, spec.ranks) };
+        spec.accepted_with = Some(memory);
+        if spec.search.is_some() && memory.first_bytes < spec.search_bytes() {
+            let (needed, most) = (Size(spec.search_bytes()), Size(memory.first_bytes));
+            let why =
+                format!("the search needs {needed} of one machine, and the largest has {most}");
+            return Err(Error::Refused(why));
+        }
         // A client that follows a job which starts at once hears as soon from its lead.
         let Some(&largest) = seats.first().filter(|_| may_wait || !is_followed) else {
             return Ok(None);
         };
         if let Some(wanted) = spec.layout.machines {
-            // The job waits a little for machines that have yet to join.
+            // Machines that are down and drained still count.
             seats.resize(wanted.min(spec.ranks as usize), largest);
         }
         let room = Room::new(&spec.options, &spec.layout, spec.ranks, &seats);
         let room = if has_checkpoints { room.with_free_disk(u64::MAX) } else { room };
         let node = self.calls.node()?;
-        let mut verdict = node.clone().verdict(spec.clone(), program, room, disk_bytes).boxed();
-        let Ok(in_time) = timeout(SCREENING_PATIENCE, &mut verdict).await else {
+        let verdict = node.clone().verdict(user.into(), spec.clone(), program, room, disk_bytes);
+        let mut verdict = verdict.boxed();
+        let Ok(in_time) = timeout_at(deadline, &mut verdict).await else {
             return Ok(Some(Unfinished { node, settings: spec.identity_with_settings(), verdict }));
         };
         spec.planned_bytes = in_time?;
         Ok(None)
     }
 
+    /// Refuses a job that asks for more machines than the cluster has, unless they join in a moment.
+    /// Tells whether it has waited.
+    async fn await_machines(&self, spec: &Spec) -> Result<bool> {
+        let asked = spec.layout.machines.unwrap_or(0).min(spec.ranks as usize);
+        let known =
+            || self.known.borrow().roster.members.iter().filter(|it| it.runs_jobs()).count();
+        let (began, is_short) = (Instant::now(), asked > known());
+        while asked > known() {
+            if began.elapsed() >= JOINING_AWAITED {
+                let why =
+                    format!("{asked} machines were asked for, and the cluster has {}", known());
+                return Err(Error::Refused(why));
+            }
+            sleep(TICK).await;
+        }
+        Ok(is_short)
+    }
+
     async fn verdict(
         self: Arc<Self>,
+        user: String,
         spec: Spec,
         program: Blob,
         room: Room,
         disk_bytes: u64,
     ) -> Verdict {
         let terms = name_of(&(spec.numerics, spec.program, spec.ranks, &room));
-        let Screening { turns, passed } = &self.screening;
+        let passed = &self.screening.passed;
         let passed_as = || passed.lock().unwrap().iter().find(|pass| pass.0 == terms).map(|p| p.1);
-        let _turn = OptionFuture::from(passed_as().is_none().then(|| turns.acquire())).await;
+        let is_small =
+            spec.forecast.as_ref().is_some_and(|it| it.work_s <= SMALL_WORK.as_secs_f64());
+        let turn = passed_as().is_none().then(|| self.screening.turn(&user, is_small));
+        let _turn = OptionFuture::from(turn).await;
         if let Some(result_bytes) = passed_as() {
             return Ok(result_bytes);
         }
         let build = spec.numerics;
-        let entries = Entries { node: &self, spec: &spec, program, build, is_careful: false };
+        let entries = Entries {
+            node: &self,
+            spec: &spec,
+            program,
+            build,
+            is_careful: false,
+            awaits_compiler: false,
+        };
         let (job, keeping) = match entries.compiled().await {
             Ok(compiled) => compiled,
             Err(EpochError::Fatal(refusal)) if is_refusal(&refusal) => return Err(refusal),
@@ -108,8 +168,11 @@ impl Node {
         let order = Order::Screen(job.summary.clone(), room.with_disks_like(roomiest));
         let answer = async { WorkerProcess::start(&*self.host, build, order)?.answer().await };
         // The job's lead will then find it in the store.
-        match futures::join!(answer, OptionFuture::from(keeping)).0 {
+        let (answer, compiler, _) =
+            futures::join!(answer, entries.check_compiler(&job), OptionFuture::from(keeping));
+        match answer {
             Ok(Event::Screened) => {
+                compiler?;
                 let mut passed = passed.lock().unwrap();
                 passed.truncate(PASSES_KEPT - 1);
                 passed.push_front((terms, job.most_result_bytes));
@@ -152,4 +215,13 @@ impl Unfinished {
             }
         }));
     }
+}
+
+#[test]
+fn nobody_waits_for_one_users_plans_and_no_small_job_for_large_ones() {
+    let screening = Screening::default();
+    let turn = |user, is_small| screening.turn(user, is_small).now_or_never();
+    let asked = [("ada", false), ("ada", false), ("bob", false), ("cy", false), ("cy", true)];
+    let turns = asked.map(|(user, is_small)| turn(user, is_small));
+    assert_eq!(turns.map(|turn| turn.is_some()), [true, false, true, false, true]);
 }

@@ -140,8 +140,10 @@ pub const STEPPED_ASIDE: Duration = mins(1);
 pub const UNATTENDED: Ticks = ticks(secs(5));
 /// How long an upgrade waits for machines that are down, and a job for one that has its build.
 pub const BUILD_AWAITED: Ticks = ticks(secs(300));
-/// How long a job that names its number of machines waits for them to come up.
+/// How long a job that names its number of machines waits for them to come up,
 pub const MACHINES_AWAITED: Ticks = ticks(secs(10));
+/// and its submission for them to join the cluster.
+pub const JOINING_AWAITED: Duration = secs(10);
 /// A calibration must repeat no gradient, so its search waits for the holders of its state for as long
 /// as it has run, within these bounds.
 pub const STATE_AWAITED: (Ticks, Ticks) = (ticks(mins(2)), ticks(mins(30)));
@@ -153,6 +155,8 @@ pub const RESUMED: Ticks = ticks(secs(2));
 pub const SHUNNED: Ticks = ticks(mins(1));
 /// Between the attempts of a job that keeps being interrupted.
 pub const LONGEST_BACKOFF: Ticks = ticks(secs(3));
+/// The least and the most that a job pauses, once kills for lack of memory have become a habit.
+pub const MEMORY_AWAITED: (Ticks, Ticks) = (ticks(secs(10)), ticks(mins(5)));
 /// A job that has no checkpoint, and goes on finding disks full for this long, is too large for them.
 pub const ROOM_AWAITED: Ticks = ticks(mins(30));
 
@@ -166,6 +170,8 @@ pub const SETTLED: Ticks = ticks(secs(20));
 pub const OVERDUE: Ticks = ticks(secs(30));
 /// A job that has run for less makes way for no other user, since each move costs it some seconds.
 pub const UNDISTURBED: Ticks = ticks(mins(2));
+/// No machines are held on the word of a job that was asked to make way so long ago, and still runs.
+pub const MOVE_AWAITED: Ticks = ticks(mins(1));
 /// The least and the most that work waits before it asks for a turn that it has given up.
 pub const RESTS: (Ticks, Ticks) = (ticks(mins(2)), ticks(mins(16)));
 /// A job that is to make way, and ends no step in this time, does so without a checkpoint. Each time
@@ -429,6 +435,8 @@ ascending!(PULSE_INTERVAL.saturating_mul(10), WORKER_SILENCE, LINK_STALL);
 ascending!(REPORT_INTERVAL, LINK_CAUSE_AWAITED, REPORT_PATIENCE);
 // A small job that takes as long as foreseen keeps its place.
 ascending!(TINY_WORK, SMALL_WORK, time(EXPRESS_STAY));
+// A job that is slow to end a step, or has nearly ended, is still counted on to leave.
+ascending!(STEP_AWAITED, time(MOVE_AWAITED));
 // A job that makes way has had time to tell how far it has to go.
 ascending!(time(PROMPT), STRAGGLER_WINDOW, time(SETTLED), time(OVERDUE), time(UNDISTURBED));
 // A worker's news reaches the lead before the next checkpoint is decided on.
@@ -444,6 +452,7 @@ ascending!(sum(STATUS_HOLD, SEARCH_PATIENCE), ELECTION_PATIENCE);
 ascending!(sum(LIFE_CHECK, NODE_SILENCE), sum(ELECTION_MAX, ELECTION_MIN), time(UNATTENDED));
 // A client hears what went wrong before it gives up on the node.
 ascending!(sum(JOIN_PATIENCE, ELECTION_PATIENCE), ANSWER_PATIENCE);
+ascending!(JOINING_AWAITED, SCREENING_PATIENCE);
 ascending!(sum(ELECTION_PATIENCE, SCREENING_PATIENCE), ANSWER_PATIENCE);
 ascending!(TURN_PATIENCE.saturating_mul(2), ELECTION_PATIENCE);
 ascending!(DISK_PATIENCE, sum(DISK_HUNG, TRICKLE_TOLD), SHELF_PATIENCE);

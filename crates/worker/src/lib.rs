@@ -56,7 +56,9 @@ pub fn engine() -> Engine {
             Isa::Avx2 => Vectors::Avx2,
             Isa::Avx512 => Vectors::Avx512,
         },
-        has_compiler: |scratch| Compiler::find(scratch).is_ok(),
+        has_compiler: |scratch| {
+            !matches!(Compiler::find(scratch), Err(ebbtide_kernels::Error::NoCompiler(_)))
+        },
         tidy_kernels: ebbtide_kernels::tidy_cache,
     }
 }
@@ -140,7 +142,9 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
         Order::Build(source, vectors) => {
             // A group of its own, so that its compilers die with it.
             rustix::process::setpgid(None, None).at("cannot make a process group")?;
-            link.send(&Event::Built(build(&source, vectors, &settings.kernels)?));
+            link.send(
+                &build(&source, vectors, &settings.kernels)?.map_or(Event::Killed, Event::Built),
+            );
         }
         Order::Plan(planning) => {
             let planned = plan(Planning { room: with_disks(planning.room), ..planning });

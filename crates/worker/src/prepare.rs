@@ -42,14 +42,17 @@ pub fn compile(compilation: Compilation) -> Result<Compiled> {
     Ok(compiled)
 }
 
-pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
+/// Gives `None` if the compiler was killed.
+pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Option<Bytes>> {
     let isa = match vectors {
         Vectors::Sse2 => Isa::Sse2,
         Vectors::Avx2 => Isa::Avx2,
         Vectors::Avx512 => Isa::Avx512,
     };
-    let binary = opaque::inflate::<Source>(source)?.build(isa, cache);
-    Ok(opaque::deflate(&binary.map_err(super::ranks::from_kernels)?))
+    match opaque::inflate::<Source>(source)?.build(isa, cache) {
+        Err(ebbtide_kernels::Error::Killed) => Ok(None),
+        binary => Ok(Some(opaque::deflate(&binary.map_err(super::ranks::from_kernels)?))),
+    }
 }
 
 /// Refuses what [`plan`] would.

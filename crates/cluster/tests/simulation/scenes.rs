@@ -3,7 +3,6 @@
 
 use crate::chance;
 use crate::faults::{Fault, Storm};
-use crate::storage::until;
 use crate::users::{Plan, STEPS, User, Work, work};
 use crate::world::{address, machine_at, now};
 use ebbtide_node::Node;
@@ -25,7 +24,7 @@ pub const SCENES: [(&str, fn()); 19] = [
     ("silence", a_short_silence_costs_nothing),
     ("replacement", a_spare_takes_over_soon_unless_that_has_proved_hasty),
     ("two spares", machines_that_are_lost_together_cost_one_recovery_beside_spares),
-    ("memory", a_worker_that_lacks_memory_moves_and_is_not_tried_for_long),
+    ("memory", a_worker_that_lacks_memory_moves_and_is_tried_ever_more_seldom),
     ("growth", no_work_is_given_up_for_more_machines),
     ("drain", drained_machines_can_be_destroyed),
     ("share", long_jobs_make_way_for_another_user),
@@ -166,7 +165,7 @@ fn machines_that_are_lost_together_cost_one_recovery_beside_spares() {
     assert_eq!(scene.status().recoveries, 1 + u32::from(has_done_without.is_finished()));
 }
 
-fn a_worker_that_lacks_memory_moves_and_is_not_tried_for_long() {
+fn a_worker_that_lacks_memory_moves_and_is_tried_ever_more_seldom() {
     let mut scene = Scene::new(4, 3);
     let before = scene.status();
     let starved = &before.nodes[chance::below(3)];
@@ -178,10 +177,17 @@ fn a_worker_that_lacks_memory_moves_and_is_not_tried_for_long() {
     assert!(moved.recoveries == 1 && !moved.nodes.contains(starved));
 
     scene.storm.world.network.shared().workers.starved = (0..4).collect();
-    let failed = until(&mut scene.storm, &scene.user, scene.job, |status| status.stage.is_final());
-    let Stage::Failed(error) = failed.stage else { panic!("it was saved") };
-    assert!(error.to_string().contains("lack of memory"), "{error}");
-    assert_eq!(failed.recoveries, 1 + 2);
+    let has_paused = |status: &Status| status.recoveries > 2 && status.stage == Stage::Queued;
+    crate::storage::until(&mut scene.storm, &scene.user, scene.job, has_paused);
+    scene.storm.pass(Duration::from_secs(60));
+    let waiting = scene.status();
+    assert!(!waiting.stage.is_final() && waiting.recoveries <= 1 + 2 + 2, "{waiting:?}");
+    assert!(waiting.note.is_some_and(|note| note.contains("lack of memory")));
+    scene.storm.world.network.shared().workers.starved.clear();
+    scene.until("a later checkpoint", move |status| {
+        let steps = |at: Option<Progress>| at.map(|at| at.forward_steps);
+        steps(status.checkpoint) > steps(waiting.checkpoint)
+    });
 }
 
 fn no_work_is_given_up_for_more_machines() {

@@ -28,7 +28,7 @@ pub const SCENES: [(&str, fn()); 23] = [
     ("dying workers", || a_sick_machine_is_left(Ailment::WorkersDie)),
     ("killed workers", || a_sick_machine_is_left(Ailment::WorkersAreKilled)),
     ("endless kills", kills_only_delay_a_job_and_its_own_crashes_end_it),
-    ("attended kills", kills_end_only_a_job_with_a_client_and_nothing_to_lose),
+    ("attended kills", kills_end_no_job_though_it_has_no_checkpoint),
     ("failing workers", || a_sick_machine_is_left(Ailment::WorkersPanic)),
     ("flaky disk", a_disk_that_takes_no_input_is_left_at_once),
     ("all sick", a_job_waits_while_no_disk_works),
@@ -113,7 +113,7 @@ fn kills_only_delay_a_job_and_its_own_crashes_end_it() {
     assert!(ended.note.is_some_and(|note| note.contains("gave up after 20")));
 }
 
-fn kills_end_only_a_job_with_a_client_and_nothing_to_lose() {
+fn kills_end_no_job_though_it_has_no_checkpoint() {
     let (mut storm, user) = Storm::new(3, 3, None);
     storm.pass(Duration::from_secs(10));
     let ailments = (0..3).map(|machine| (machine, Ailment::WorkersAreKilled));
@@ -121,8 +121,8 @@ fn kills_end_only_a_job_with_a_client_and_nothing_to_lose() {
     let mut attended = work(Plan::Wait, STEPS);
     attended.spec.detached = false;
     let (job, _) = submit(&mut storm, &user, attended);
-    let ended = until(&mut storm, &user, job, |status| status.stage.is_final());
-    assert!(ended.note.is_some_and(|note| note.contains("gave up after 20 attempts")));
+    let killed = until(&mut storm, &user, job, |it| it.recoveries > 25 || it.stage.is_final());
+    assert!(!killed.stage.is_final() && killed.note.is_some_and(|note| note.contains("SIGKILL")));
     let detached = submit(&mut storm, &user, work(Plan::Wait, STEPS));
     let killed = until(&mut storm, &user, detached.0, |status| status.recoveries > 25);
     assert!(killed.checkpoint.is_none());

@@ -287,7 +287,7 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
             worker::compile(order).map(|job| Event::Compiled(noted(&network, job)))
         }
         Order::Build(source, isa) => worker::build(&source, isa, Path::new(KERNELS))
-            .map(|code| Event::Built(noted(&network, code))),
+            .map(|code| code.map_or(Event::Killed, |code| Event::Built(noted(&network, code)))),
         Order::Plan(order) => {
             network.shared().workers.plans += 1;
             worker::plan(Planning { room: with_disk(order.room), ..order }).map(Event::Planned)

@@ -27,7 +27,7 @@ pub struct Predecessor {
     pub seats: Vec<Seat>,
     pub started: Stamp,
     pub ended: Stamp,
-    /// Whether a next job is likely: the line has a name, or has gone on before.
+    /// Whether a next job is likely: the line has a name, or is a calibration's.
     pub is_awaited: bool,
     uploads: Vec<Hash>,
 }
@@ -214,7 +214,12 @@ impl Ledger {
             let predecessor = self.predecessors.remove(&line(&user, &claim, &spec));
             let of_series = predecessor.iter().filter(|_| spec.series.is_some());
             let earlier = of_series.flat_map(|predecessor| predecessor.uploads.clone()).collect();
-            self.jobs.insert(id, Job::new(spec.clone(), now, predecessor));
+            let mut job = Job::new(spec.clone(), now, predecessor);
+            // Jobs that merely share a program share its machines' caches, but no turn.
+            if spec.series.is_none() && spec.asked_by.is_none() && self.edition >= Edition::Fourth {
+                job.turn = now;
+            }
+            self.jobs.insert(id, job);
             self.drop_superseded(&user, earlier);
         }
         let job = self.jobs.get_mut(&id).expect("it is there by now");
@@ -281,7 +286,9 @@ impl Ledger {
                     seats: epoch.seats.clone(),
                     started: epoch.id,
                     ended: self.stamp,
-                    is_awaited: is_searched || claim.series.is_some() || job.turn < job.submitted,
+                    is_awaited: is_searched
+                        || claim.series.is_some()
+                        || (job.turn < job.submitted && self.edition < Edition::Fourth),
                     uploads: job.spec.uploads().map(|upload| upload.hash).collect(),
                 };
                 self.predecessors.insert(own, predecessor);

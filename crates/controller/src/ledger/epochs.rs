@@ -167,7 +167,7 @@ impl Ledger {
             Report::TakeUp(groups) => {
                 if job.take_up(|it| groups.contains(&it.manifest.group)) {
                     let reason = "the holders of a later checkpoint have returned".into();
-                    job.interrupt(Setback { reason, cause: Cause::HoldersBack }, now);
+                    job.interrupt(Setback { reason, cause: Cause::HoldersBack }, now, self.edition);
                 }
             }
             Report::Spoilt(serial) => current.last_serial = current.last_serial.max(serial),
@@ -215,10 +215,10 @@ impl Ledger {
                 self.withhold_disclaimed(id);
             }
             Report::Failed(error) => job.stop(State::Failed(error), now),
-            Report::Interrupted(setback) => job.interrupt(setback, now),
+            Report::Interrupted(setback) => job.interrupt(setback, now, self.edition),
             Report::Outgrown(Outgrowth { rank }) => {
                 let reason = format!("making more room for the late messages of rank {rank}");
-                job.interrupt(Setback { reason, cause: Cause::Outgrown }, now);
+                job.interrupt(Setback { reason, cause: Cause::Outgrown }, now, self.edition);
             }
             Report::Shun(machines) => job.blames.extend(machines.iter().map(|&boot| (boot, boot))),
             Report::Unattended => job.stop(State::Queued, now),

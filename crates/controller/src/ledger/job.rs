@@ -1,6 +1,6 @@
 //! An unfinished job: its attempts, its checkpoints, and what has interrupted it.
 
-use super::{Boot, Epoch, Owners, Seat, Stamp, checkpoints};
+use super::{Boot, Edition, Epoch, Owners, Seat, Stamp, checkpoints};
 use crate::telemetry::seconds;
 use ebbtide_contract::Boundary;
 use ebbtide_protocol::{Attempt, Error, Reached, Searching, Spec};
@@ -198,10 +198,10 @@ impl Job {
         Some(attempt)
     }
 
-    pub(super) fn interrupt(&mut self, setback: Setback, now: Stamp) {
+    pub(super) fn interrupt(&mut self, setback: Setback, now: Stamp, edition: Edition) {
         /// A worker that dies this often with no progress will never get through.
         const MOST_CRASHES: usize = 20;
-        /// Each such kill has starved its whole machine, and may have hit other processes first.
+        /// Up to 0.5.0, so many kills for lack of memory failed a job.
         const MOST_KILLS: usize = 3;
         /// An error that has come so often, each time on another machine if there is one, is a bug.
         const MOST_UNEXPLAINED: usize = 3;
@@ -228,7 +228,9 @@ impl Job {
         } else if is_last(MOST_CRASHES, |it| matches!(it, Cause::Crash | Cause::CrashOn(_))) {
             let reason = format!("gave up after {MOST_CRASHES} attempts: {}", setback.reason);
             State::Failed(Error::Unavailable(reason))
-        } else if is_last(MOST_KILLS, |it| matches!(it, Cause::OutOfMemory(_))) {
+        } else if edition < Edition::Fourth
+            && is_last(MOST_KILLS, |it| matches!(it, Cause::OutOfMemory(_)))
+        {
             State::Failed(Error::Refused(format!(
                 "gave up after {MOST_KILLS} attempts: {}; free some, or give the job a smaller \
                  `--memory`",

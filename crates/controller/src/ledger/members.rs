@@ -96,7 +96,11 @@ impl Ledger {
                 job.blames.retain(|&(by, on)| by == on || ![by, on].contains(&member.boot));
                 if job.epoch().is_some_and(|e| e.seats.iter().any(|s| s.boot == member.boot)) {
                     let reason = format!("node {} {how}", member.address);
-                    job.interrupt(Setback { reason, cause: Cause::Departure }, self.stamp);
+                    job.interrupt(
+                        Setback { reason, cause: Cause::Departure },
+                        self.stamp,
+                        self.edition,
+                    );
                 }
             }
         }

@@ -263,7 +263,11 @@ impl<'a> Merger<'a> {
         let reason = || "the controllers lost their ledger".into();
         for (_, job) in merged.jobs.iter_mut().filter(|(id, _)| taken.contains(id)) {
             if job.epoch().is_some() {
-                job.interrupt(Setback { reason: reason(), cause: Cause::Departure }, merged.stamp);
+                job.interrupt(
+                    Setback { reason: reason(), cause: Cause::Departure },
+                    merged.stamp,
+                    merged.edition,
+                );
             }
         }
         // Or the epoch that has saved a result would be taken for one that died.

@@ -43,10 +43,15 @@ pub fn choose(
     round: &Round,
     ready: &[(JobId, &Job)],
     starting: &[(JobId, Placing)],
+    are_machines_kept: bool,
 ) -> Option<(JobId, Placing)> {
     let small = Vec::from_iter(ready.iter().copied().filter(|(_, job)| is_small(job)));
     small.first()?;
     let lane = Lane::new(round, starting);
+    if lane.least_s.is_empty() && !are_machines_kept {
+        // Whatever holds a job up is no other job.
+        return None;
+    }
     let (tiny, rest): (Vec<_>, Vec<_>) =
         small.into_iter().partition(|(_, job)| work_s(job) <= TINY_WORK.as_secs_f64());
     lane.admit(&tiny, 2).or_else(|| lane.admit(&rest, 1))
@@ -89,8 +94,7 @@ impl<'a> Lane<'a> {
         let width_of = |cores: usize| widening * cores.div_ceil(CORES_A_LANE);
         let width = width_of(offers.iter().map(|offer| offer.member.capacity.cores).sum());
         let in_use: usize = self.lent.values().map(|lent| lent.0).sum();
-        // With nothing running, whatever holds a job up is no other job.
-        if in_use >= width || self.least_s.is_empty() {
+        if in_use >= width {
             return None;
         }
         let mut waiting = BTreeMap::<_, usize>::new();

@@ -9,7 +9,7 @@ use ebbtide_protocol::*;
 const HOURS: f64 = 6.0 * 3600.0;
 
 /// One that is foreseen to take `work_s` of one core.
-fn foreseen(spec: Spec, work_s: f64) -> Spec {
+pub(super) fn foreseen(spec: Spec, work_s: f64) -> Spec {
     let ample_bytes = spec.options.rank_bytes.unwrap() * u64::from(spec.ranks);
     let (longest_s, crossings, sent_bytes) = Default::default();
     Spec {

@@ -205,7 +205,6 @@ fn no_job_makes_way_for_one_that_a_search_would_still_keep_out() {
 }
 
 #[test]
-#[should_panic = "it has had no turn"]
 fn a_search_makes_way_for_another_users_job_that_needs_its_memory() {
     let (lab, [_, whole]) = beside_a_search_that_never_waits();
     assert!(lab.runs[&whole].ended.is_some(), "it has had no turn");
@@ -247,7 +246,6 @@ fn a_calibration_that_has_been_interrupted_makes_way_too() {
 }
 
 #[test]
-#[should_panic = "it has failed"]
 fn kills_for_lack_of_memory_only_delay_a_job() {
     let mut lab = Lab::new(1, 4);
     let long = lab.submit("ada", job(4, 4), 1e9);
@@ -286,23 +284,20 @@ fn calibrations_take_turns() {
 
 #[test]
 fn a_chain_keeps_its_turn_and_its_machine() {
-    for (user, series) in [("ada", Some("tides")), ("heavy", Some("tides")), ("ada", None)] {
+    for user in ["ada", "heavy"] {
         let mut lab = Lab::new(4, 8);
-        let link = || Spec { series: series.map(String::from), ..job(8, 8) };
+        let link = || Spec { series: Some("tides".into()), ..job(8, 8) };
         let first = lab.submit(user, link(), 160.0);
         (0..300).for_each(|n| _ = lab.submit("heavy", job(64, 8), 300.0 + f64::from(n % 7) * 40.0));
         lab.finish(first, 60);
-        let mut last: Option<JobId> = None;
+        let mut last = first;
         for _ in 0..20 {
             lab.tick();
             let next = lab.submit(user, link(), 160.0);
             lab.finish(next, 100);
-            // One with no name is known for a chain from its second job on.
-            if let Some(last) = last.or(series.map(|_| first)) {
-                assert_eq!(lab.wait(next), 0, "{user} {series:?}");
-                assert_eq!(lab.runs[&next].seats, lab.runs[&last].seats);
-            }
-            last = Some(next);
+            assert_eq!(lab.wait(next), 0, "{user}");
+            assert_eq!(lab.runs[&next].seats, lab.runs[&last].seats);
+            last = next;
         }
     }
 }

@@ -22,6 +22,8 @@ pub struct Run {
     pub ended: Option<u64>,
     pub seats: Vec<Seat>,
     pub moves: u32,
+    /// Whether it takes no notice when it is asked to move.
+    pub is_deaf: bool,
 }
 
 #[derive(Default)]
@@ -123,6 +125,11 @@ impl Lab {
         self.runs[&job].started.unwrap_or(self.now) - self.runs[&job].submitted
     }
 
+    /// Why it is not running.
+    pub fn note(&self, job: JobId) -> &str {
+        self.soft_state.waits.get(&job).map_or("", |note| note)
+    }
+
     pub fn pass(&mut self, seconds: u64) {
         (0..seconds).for_each(|_| self.tick());
     }
@@ -166,7 +173,7 @@ impl Lab {
             *self.used.entry(run.user.clone()).or_default() += cores;
             let is_drained =
                 epoch.seats.iter().any(|s| self.ledger.notices.drained.contains_key(&s.address));
-            let move_reason = self.soft_state.move_reason(epoch.id);
+            let move_reason = self.soft_state.move_reason(epoch.id).filter(|_| !run.is_deaf);
             if run.left <= 0.0 {
                 run.ended = Some(self.now);
                 self.save(id, epoch.id, 8);

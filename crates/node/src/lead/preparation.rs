@@ -82,6 +82,12 @@ impl Lead {
         Ok(is_careful || self.allocation.count(Cause::Outgrown) > 0)
     }
 
+    /// A job that starts at once for a waiting client is not screened, so its first lead judges it.
+    fn is_accepted(&self) -> bool {
+        let Allocation { spec, resume, causes, .. } = &self.allocation;
+        spec.planned_bytes > 0 || !resume.is_empty() || causes.contains(&Cause::Departure)
+    }
+
     async fn prepare(&self) -> Result<PreparedJob, EpochError> {
         let mut laps = Laps::default();
         let mut lap = |stage: &str| {
@@ -89,7 +95,7 @@ impl Lead {
         };
         let Allocation { spec, blobs, seats, .. } = &self.allocation;
         let program = blobs[blobs.len() - 1];
-        let mut entries = self.node.entries(spec, program);
+        let mut entries = self.node.entries(spec, program, self.is_accepted());
         let widths = BTreeSet::from_iter(seats.iter().map(|seat| seat.share.vectors));
         if let Some(Estate { compiled, mut kernels, planned, .. }) = self.inherit().await? {
             entries.is_careful = self.needs_care().await?;

@@ -98,8 +98,14 @@ impl NodeView {
         self.0.epochs_store()
     }
 
-    pub fn entries<'a>(&'a self, spec: &'a Spec, program: Blob) -> Entries<'a> {
-        Entries { node: &self.0, spec, program, build: self.build(), is_careful: false }
+    pub fn entries<'a>(
+        &'a self,
+        spec: &'a Spec,
+        program: Blob,
+        awaits_compiler: bool,
+    ) -> Entries<'a> {
+        let build = self.build();
+        Entries { node: &self.0, spec, program, build, is_careful: false, awaits_compiler }
     }
 
     pub fn result_copies(&self) -> Copies {
