@@ -57,7 +57,9 @@ is not there. The tracer's own rule missed solvers, and refused runs that had no
 | Refuse while tracing | It knows neither `wrt` nor which numbers reach the misfit, so it would ask about scratch variables and forward runs. |
 
 So the work is divided. The tracer finds the tests that rest on a real which an earlier turn stored,
-and that end the loop or decide whether a line writes the same elements again. The variables
+and that end the loop or decide whether a line writes the same elements again.
+A test also counts if it can make the term that is added to them zero, or if it is all that moves
+them. The variables
 concerned then pass once through a loop of one turn, which leaves their numbers as they are and has
 a test of the reals that were compared. The rule judges that loop by `wrt`, and a dead one is never
 emitted. With the word given, nothing is added. None of the other options was built.

@@ -22,6 +22,3 @@ A counted loop of JAX's is unrolled too, and an independent test found that its 
 
 **Cost.** Sub-steps that hold a dry cell still, and a search that tests a running sum, now need the
 word, as they do in Python. A run without a gradient no longer does.
-
-**Still open.** A factor of zero, and a step of either sign, are not noticed in an unrolled loop.
-`solvers_that_only_arithmetic_stops_need_their_slopes` is expected to fail.

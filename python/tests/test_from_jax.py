@@ -100,7 +100,7 @@ FUNCTIONS = {
     "casts that saturate": lambda x: x * (large(2 * x) % 7),
     "noise": lambda x: jax.checkpoint(jnp.sin)(x) * jax.random.normal(jax.random.key(0), x.shape),
     "a forward rule": lambda x: jax.jit(steeper)(x, places(x)) * lax.stop_gradient(x),
-    "ties": lambda x: 1 + jnp.abs(x - X) + lax.clamp(X, x, X + 1) + lax.clamp(x - 1, X, x),
+    "ties": lambda x: 1 + 3 * jnp.abs(x - X) + lax.clamp(X, x, X + 1) + lax.clamp(x - 1, X, x),
     "a rule that is not taken": lambda x: lax.cond(x[0, 0] > 9, singular, jnp.sin, x),
     "a reverse rule": lambda x: jnp.where(*halved(x, x**2)[::-1], x),
 }

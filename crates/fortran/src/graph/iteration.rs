@@ -2,9 +2,12 @@
 //! on what its earlier turns stored, the numbers that they steer pass through a loop of one turn that
 //! has those tests. The rule on the slopes of loops then judges that, as it would any other.
 
-use super::{Array, Axes, Axis, Graph, Node, Op};
-use ebbtide_model::{Binary, DType, Reduction, Traced, for_loop, select};
+use super::{Array, Axes, Axis, Function, Graph, Mask, Node, Op};
+use ebbtide_model::{Binary, DType, Reduction, Traced, Unary, for_loop, select};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+/// How far a term is followed to a factor of zero.
+const MOST_FACTORS: usize = 8;
 
 /// What the turns of one unrolled loop have stored.
 pub struct Turns {
@@ -61,15 +64,67 @@ impl Turns {
         test.array().is_some_and(|array| self.judged.get(&array.id) == Some(&true))
     }
 
+    /// The comparisons and the signs that the present turn has taken on its way to a value.
+    pub fn tests_behind(&self, value: &Node) -> Vec<Node> {
+        let start = self.starts[self.starts.len() - 1];
+        let arrays = super::emit::in_order([value], |array| array.id >= start);
+        let is_a_test = |node: &&Node| {
+            node.dtype() == DType::Bool
+                || node.array().is_some_and(|array| array.op == Op::Function(Function::CopySign))
+        };
+        arrays.into_iter().flat_map(|array| &array.args).filter(is_a_test).cloned().collect()
+    }
+
+    /// If a value adds a term to the loop's state, the masks that can make that term zero.
+    pub fn zeroing(&self, value: &Node) -> Vec<Mask> {
+        let Some(sum @ Array { op: Op::Binary(Binary::Add | Binary::Sub), args, .. }) =
+            value.array()
+        else {
+            return Vec::new();
+        };
+        let is_old = |mut node: &Node| loop {
+            match node.array() {
+                Some(array) if self.is_state(array, sum) => break true,
+                Some(Array { op: Op::Take(_), args, .. }) => node = &args[0],
+                _ => break false,
+            }
+        };
+        let mut masks = Vec::new();
+        for (old, term) in [(0, 1), (1, 0)] {
+            if is_old(&args[old]) {
+                masks_that_give(&args[term], 0.0, MOST_FACTORS, &mut masks);
+            }
+        }
+        masks
+    }
+
     /// The reals that these tests compare, as one number for each turn of the lanes.
     pub fn compared(&self, graph: &Graph, tests: &[Node], lanes: &[Axis]) -> Option<Node> {
-        let is_no_real = |array: &Array| array.id >= self.starts[0] && array.dtype != DType::Float;
-        let reals = super::emit::in_order(tests, is_no_real).into_iter().flat_map(|x| &x.args);
+        let is_flat = |array: &Array| array.id >= self.starts[0] && !array.has_slope;
+        let reals = super::emit::in_order(tests, is_flat).into_iter().flat_map(|x| &x.args);
         reals
-            .filter(|arg| arg.dtype() == DType::Float && !arg.is_known())
+            .filter(|arg| arg.has_slope())
             .map(|real| graph.along(&graph.checked(real), lanes))
             .reduce(|a, b| graph.binary(Binary::Max, &a, &b))
     }
+}
+
+fn masks_that_give(node: &Node, number: f64, depth: usize, masks: &mut Vec<Mask>) {
+    let Some(Array { op, args, .. }) = node.array().filter(|_| depth > 0) else { return };
+    let (parts, number) = match op {
+        &Op::Choice(mask) => {
+            return masks
+                .extend(args[1..].iter().any(|x| x.number() == Some(number)).then_some(mask));
+        }
+        Op::Cast(_) | Op::Checked | Op::Within(_) => (&args[..], number),
+        Op::Binary(Binary::Mul) | Op::Unary(Unary::Neg) if number == 0.0 => (&args[..], number),
+        Op::Binary(Binary::Div) if number == 0.0 => (&args[..1], number),
+        Op::Binary(Binary::Sub) if let Some(whole) = args[0].number() => {
+            (&args[1..], whole - number)
+        }
+        _ => return,
+    };
+    parts.iter().for_each(|part| masks_that_give(part, number, depth - 1, masks));
 }
 
 impl Node {

@@ -81,6 +81,8 @@ pub struct Array {
     data: Option<Vec<f64>>,
     may_be_unset: bool,
     rests_on_reals: bool,
+    /// Whether a small change of those can move it.
+    has_slope: bool,
     /// Bounds on a traced integer.
     range: (f64, f64),
     /// If it is one of a few known arrays, by masks, how many they are. Otherwise 0.
@@ -183,6 +185,10 @@ impl Node {
     /// Whether it depends on a traced real number, which may have a derivative.
     pub fn rests_on_reals(&self) -> bool {
         self.array().is_some_and(|array| array.rests_on_reals)
+    }
+
+    pub fn has_slope(&self) -> bool {
+        self.array().is_some_and(|array| array.has_slope)
     }
 
     /// Bounds on the elements that are set.
@@ -293,6 +299,7 @@ impl Graph {
             data: None,
             may_be_unset: false,
             rests_on_reals: false,
+            has_slope: false,
             range: if dtype == DType::Bool { (0.0, 1.0) } else { UNBOUNDED },
             choices: 0,
             history: None,
@@ -366,7 +373,7 @@ impl Graph {
 
     pub fn leaf(&self, axes: &[Axis], dtype: DType, rests_on_reals: bool) -> Node {
         let mut array = self.blank(Op::Leaf, axes.into(), dtype);
-        array.rests_on_reals = rests_on_reals;
+        (array.rests_on_reals, array.has_slope) = (rests_on_reals, dtype == DType::Float);
         Node::Array(array.into())
     }
 
@@ -417,6 +424,8 @@ impl Graph {
         let mut array = self.blank(op, axes, dtype);
         array.may_be_unset = args.iter().any(Node::may_be_unset);
         array.rests_on_reals = args.iter().any(Node::rests_on_reals);
+        let moving = if array.op == Op::Function(Function::CopySign) { &args[..1] } else { &args };
+        array.has_slope = dtype == DType::Float && moving.iter().any(Node::has_slope);
         array.args = args;
         complete(&mut array);
         let (node, mut made) = (Node::Array(array.into()), self.made.borrow_mut());

@@ -75,8 +75,12 @@ impl Watch<'_> {
     /// Of those that this turn has added to the mask with which it began.
     fn tests_of_state(&mut self, mask: Mask) -> Vec<Node> {
         let mut tests = self.machine.graph().traced_tests(mask, self.start.0);
-        tests.retain(|test| test.rests_on_reals() && self.turns.rests_on_state(test));
+        tests.retain(|test| self.is_of_state(test));
         tests
+    }
+
+    fn is_of_state(&mut self, test: &Node) -> bool {
+        test.rests_on_reals() && self.turns.rests_on_state(test)
     }
 
     /// The tests that decide whether one place keeps its value, if a line writes there in every turn.
@@ -102,6 +106,14 @@ impl Watch<'_> {
         let mut tests = self.tests_of_state(changes);
         // A minimum or a maximum has no jump at which a solver could stop.
         tests.retain(|test| !values.iter().any(|value| test.compares(value)));
+        let mut masks = Vec::from_iter(values.iter().flat_map(|value| self.turns.zeroing(value)));
+        // Only tests move this number, as they do in a bisection.
+        if !values.iter().any(|value| value.has_slope()) {
+            masks.extend(writes.iter().map(|write| write.mask));
+            let behind = Vec::from_iter(values.iter().flat_map(|x| self.turns.tests_behind(x)));
+            tests.extend(behind.into_iter().filter(|test| self.is_of_state(test)));
+        }
+        tests.extend(masks.into_iter().flat_map(|mask| self.tests_of_state(mask)));
         tests
     }
 

@@ -102,6 +102,10 @@ fn a_loop_needs_its_slopes_if_a_test_of_its_state_ends_it_or_skips_a_turn() {
         "do i = 1, n; if (done) cycle; RESIDUAL; done = abs(r) < 1d-9; t = STEP; end do",
         "do i = 1, n; r = (low + t) / 2; if (r * r > 2 + x(1)) then; t = r; else; low = r; end if; end do",
         "do i = 1, n; do j = 1, n; r = h(j)**2 - 4 - x(j); if (abs(r) > 1d-9) h(j) = h(j) - r / 4; end do; end do",
+        "do i = 1, 5; RESIDUAL; t = t - merge(0, 1, abs(r) < 1d-9) * r / (2 * t); end do",
+        "do i = 1, 5; RESIDUAL; t = t - (1 - merge(1d0, 0d0, abs(r) < 1d-9)) * r / 4; end do",
+        "do i = 1, n; RESIDUAL; t = t - sign(0.5d0**i, r); end do",
+        "do i = 1, n; RESIDUAL; if (r > 0) then; t = t - 0.5d0**i; else; t = t + 0.5d0**i; end if; end do",
         "RESIDUAL; do while (abs(r) > 1d-9); t = STEP; RESIDUAL; end do",
         "9 RESIDUAL; t = STEP; if (abs(r) > 1d-9) go to 9",
     ];
@@ -112,20 +116,14 @@ fn a_loop_needs_its_slopes_if_a_test_of_its_state_ends_it_or_skips_a_turn() {
         "t = 0; do i = 1, n; if (x(i) > t) then; t = x(i); k = i; end if; end do",
         "do i = 1, n; t = t * x(i) + 0.1d0; if (t < 0) t = 0; end do",
         "do i = 1, n; if (t > 0) then; r = t * x(i); t = r; else; t = t + x(i); end if; end do",
+        "do i = 1, 5; t = t + merge(1d0, 0d0, x(i) > 0); end do",
+        "do i = 1, 5; r = sign(1d0, t - 2); t = t * 0.9d0 + r * x(i); end do",
         "h = x(1:21); do i = 1, n; if (h(i) > h(i + 1)) then; r = (h(i) + h(i + 1)) / 2; h(i) = r\nh(i + 1) = r; end if; end do",
     ];
     for mode in [Mode::Traced, Mode::Columns] {
         solvers.iter().for_each(|body| assert!(ask(body, mode).is_err(), "{mode:?}: {body}"));
         others.iter().for_each(|body| assert!(ask(body, mode).is_ok(), "{mode:?}: {body}"));
     }
-}
-
-#[test]
-#[should_panic(expected = "not noticed")]
-fn solvers_that_only_arithmetic_stops_need_their_slopes() {
-    let body = "t = 2; do i = 1, 5; a(1) = t * t - 4 - x(1)
-        t = t - merge(0, 1, abs(a(1)) < 1d-9) * a(1) / (2 * t); end do; y(1) = t";
-    assert!(outcome(&Options::default(), body).is_err(), "a factor of zero is not noticed");
 }
 
 #[test]
