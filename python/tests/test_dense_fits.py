@@ -68,7 +68,7 @@ def test_a_fit_only_scales_with_the_units_of_its_unknowns_and_misfit(calibrate, 
     assert best.converged, best.reason
     assert_allclose(best.fields["x"] / units, wanted, atol=2e-3)
     bars = np.diag(np.linalg.inv(matrix.T @ matrix)) ** 0.5
-    assert_allclose(best.posterior().std["x"] * weight / units, bars, rtol=1e-8)
+    assert_allclose(best.posterior(ignore_bounds=True).std["x"] * weight / units, bars, rtol=1e-8)
 
 
 @pytest.mark.parametrize("method", METHODS)
@@ -122,7 +122,7 @@ def test_a_smoothed_fit_is_the_least_within_the_bounds_of_its_values(calibrate, 
 
     seen = problem[1] @ root
     covariance = root @ np.linalg.inv(np.eye(len(root)) + seen.T @ seen) @ root.T
-    bars = best.posterior(modes=8).std["x"].values[free]
+    bars = best.posterior(modes=8, ignore_bounds=True).std["x"].values[free]
     assert_allclose(bars / unit, np.diag(covariance) ** 0.5, rtol=1e-7)
 
 

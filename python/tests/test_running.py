@@ -124,7 +124,7 @@ def test_a_folder_of_other_files_is_not_replaced(forward, tmp_path):
         (PLAIN | {"scale": 1j}, "`scale` must hold real numbers"),
         (PLAIN | {"steps": 2**60}, "`steps` holds integers beyond"),
         ("absent.nc", "absent.nc does not exist"),
-        ("depths.csv", "must end in one of"),
+        pytest.param(__file__, "cannot be read: .*Unknown file format", id="text"),
     ],
 )
 def test_bad_inputs_are_named(inputs, cause):
