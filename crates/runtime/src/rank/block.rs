@@ -72,6 +72,8 @@ impl OnBlock {
                 let peers = Peers { division, block, post, inbox, reverses, keep };
                 Block::among(frame, library.clone(), threads, Tuning::default(), peers)
             }
+            // A second thread would make a simulation's story depend on real time.
+            None if scheduler.is_stepwise() => Block::new(frame, library.clone(), 1),
             None => Block::new(frame, library.clone(), around.threads),
         };
         engine.count_busy_time(counters.helped_ns.clone());
