@@ -17,7 +17,7 @@ the snapshot, and applying waits for it for half a second at most. A later one i
 A review found two narrow risks by reading.
 
 - Stopping Raft does not wait for a snapshot that is being saved, as in 0.4.0. So the save could [land on a log that had been replaced](bugs/snapshot-landed-on-the-next-log.md). That is mended.
-- If the disk hangs between a late snapshot's save and Raft's next asking, the purge that follows holds up Raft's core. That has not been reproduced.
+- A purge of the log's own entries [no longer waits for the disk](bugs/purge-waited-for-a-hung-disk.md). One that follows a leader's snapshot still does.
 
 ## Why a log may go back
 

@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import os
 import shutil
 import signal
 import threading
@@ -230,6 +231,12 @@ def test_no_backup_overwrites_what_is_not_its_own():
     with open("backup/ebbtide-backup") as lock:
         fcntl.flock(lock, fcntl.LOCK_SH)
         assert "is using" in refusal("backup", "backup", cluster="old")
+    shutil.copytree("backup", "copy", copy_function=os.link)
+    with open("copy/ebbtide-backup") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        ask("restore", "backup", check=True)
+        old.ask("backup", "backup")
+    kept = Path("backup/catalogue").read_bytes(), files()
     assert "another cluster" in refusal("backup", "backup", dir="embedded")
     new = reinstalled(old, 1)
     assert "restore them" in refusal("backup", "backup", cluster="new")

@@ -16,10 +16,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
-/// It marks the folder as a backup's, and is what gets locked.
+/// It marks the folder as a backup's, and is locked beside the folder, whose own lock other machines
+/// may not see.
 const MARK: &str = "ebbtide-backup";
 /// Written in this order, so the first that is whole is the newest.
 const CATALOGUES: [&str; 2] = ["catalogue", "catalogue.copy"];
@@ -33,7 +35,7 @@ pub struct Folder {
     path: PathBuf,
     /// That of its cluster, which may still go back to the last release. It is written in no other.
     version: u32,
-    _lock: Option<File>,
+    _locks: Vec<File>,
 }
 
 impl fmt::Display for Folder {
@@ -51,17 +53,24 @@ impl Folder {
         if entries.any(|entry| entry.file_name() != "lost+found") && !path.join(MARK).exists() {
             return Err(Error::Rejected(format!("{name} is neither empty nor a backup")));
         }
+        let own = File::open(path).at(&name)?;
+        check_lock(path, own.try_lock())?;
+        if is_linked(&path.join(MARK)) {
+            durable::write(&path.join(MARK), &[]).at(&name)?;
+        }
         let lock = File::options().create(true).append(true).open(path.join(MARK)).at(&name)?;
         check_lock(path, lock.try_lock())?;
-        Ok(Self { path: path.into(), version, _lock: Some(lock) })
+        Ok(Self { path: path.into(), version, _locks: vec![own, lock] })
     }
 
     /// It may be on a disk that cannot be written.
     pub fn to_read(path: &Path) -> Result<Self> {
         path.read_dir().at(path.display())?;
-        let lock = File::open(path.join(MARK)).ok();
-        lock.iter().try_for_each(|lock| check_lock(path, lock.try_lock_shared()))?;
-        Ok(Self { path: path.into(), version: stored::version(), _lock: lock })
+        let mark = Some(path.join(MARK)).filter(|mark| !is_linked(mark));
+        let locked = mark.iter().map(PathBuf::as_path).chain([path]);
+        let locks = Vec::from_iter(locked.flat_map(File::open));
+        locks.iter().try_for_each(|lock| check_lock(path, lock.try_lock_shared()))?;
+        Ok(Self { path: path.into(), version: stored::version(), _locks: locks })
     }
 
     /// The newest copy that is whole, and what is wrong with the others.
@@ -150,6 +159,11 @@ impl Folder {
         fs::remove_file(self.path.join(INTENT)).at(self)?;
         Ok(unlisted.difference(outdated).count())
     }
+}
+
+/// Whether `cp -al` has made it another folder's file too.
+fn is_linked(mark: &Path) -> bool {
+    mark.metadata().is_ok_and(|it| it.nlink() > 1)
 }
 
 fn check_lock(path: &Path, locked: Result<(), TryLockError>) -> Result<()> {

@@ -74,7 +74,10 @@ impl Transfer<'_> {
             // They would void this cluster's own tokens, and the backup's are no good here anyway.
             rights.revoked = Default::default();
         }
-        self.ask(Method::POST, "/v1/backup/rights", stored::seal(&rights)).await?;
+        let series = rights.split_off_series();
+        for part in [&rights].into_iter().chain(&series) {
+            self.ask(Method::POST, "/v1/backup/rights", stored::seal(part)).await?;
+        }
         rights.give_retentions(&mut receipts);
 
         // Jobs are listed in the order of their groups, so they are placed one by one.

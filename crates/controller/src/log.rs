@@ -70,6 +70,8 @@ struct Memory {
     head: Head,
     entries: BTreeMap<u64, Entry>,
     image: Option<Image>,
+    /// The last of the entries that have left the memory, while the disk may still have them.
+    dropped: Option<LogId>,
     /// How often it has been rewritten since it was opened.
     rewrites: u64,
     /// The last of the entries, which the disk may lack.
@@ -104,6 +106,10 @@ pub struct Whole {
 impl Memory {
     fn is_synced(&self) -> bool {
         self.unsynced.is_empty() && self.appenders.is_empty()
+    }
+
+    fn purged(&self) -> Option<LogId> {
+        self.head.purged.max(self.dropped)
     }
 
     /// Every list of voters, the latest first.
@@ -161,6 +167,7 @@ impl Log {
             head,
             entries: BTreeMap::new(),
             image: None,
+            dropped: None,
             rewrites: 0,
             unsynced: Vec::new(),
             appenders: Vec::new(),
@@ -384,9 +391,9 @@ impl Log {
     }
 
     pub(super) fn whole(&self) -> Option<Whole> {
-        let Memory { head, entries, image, .. } = &*self.memory();
+        let memory @ Memory { head, entries, image, .. } = &*self.memory();
         let (image, entries) = (image.clone(), entries.clone());
-        Some(Whole { vote: head.vote?, purged: head.purged, image, entries })
+        Some(Whole { vote: head.vote?, purged: memory.purged(), image, entries })
     }
 
     /// Makes it a copy of a leader's, all at once. No controller may be running on it.
@@ -458,13 +465,19 @@ impl Log {
     ) -> io::Result<()> {
         blocking(|| {
             let _turn = self.heading.lock().unwrap();
-            let mut head = self.memory().head.clone();
+            let (mut head, dropped) = {
+                let memory = self.memory();
+                (Head { purged: memory.purged(), ..memory.head.clone() }, memory.dropped)
+            };
             change(&mut head);
             self.commit(|records| {
+                dropped.map_or(Ok(()), |last| records.retain_in(..=last.index, |_, _| false))?;
                 also(records)?;
                 insert(records, HEAD, &head)
             })?;
-            self.memory().head = head;
+            let mut memory = self.memory();
+            memory.head = head;
+            memory.dropped.take_if(|last| Some(*last) == dropped);
             Ok(())
         })
     }
@@ -480,7 +493,7 @@ impl Log {
     pub fn last(&self) -> Option<LogId> {
         let memory = self.memory();
         let last_entry = memory.entries.values().next_back().map(|entry| entry.log_id);
-        last_entry.or(memory.head.purged)
+        last_entry.or(memory.purged())
     }
 
     /// How long an append has taken of late, if there have been enough to tell.
@@ -540,7 +553,7 @@ impl RaftLogStorage<Types> for Log {
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
         let last_log_id = self.last();
-        Ok(LogState { last_purged_log_id: self.memory().head.purged, last_log_id })
+        Ok(LogState { last_purged_log_id: self.memory().purged(), last_log_id })
     }
 
     async fn get_log_reader(&mut self) -> Self {
@@ -575,11 +588,21 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        let drop_entries =
-            |records: &mut Records| Ok(records.retain_in(..=last.index, |_, _| false)?);
-        self.change_head(|head| head.purged = Some(last), drop_entries)?;
-        let mut memory = self.memory();
-        memory.entries = memory.entries.split_off(&(last.index + 1));
+        let is_own = {
+            let mut memory = self.memory();
+            let is_own = memory.entries.get(&last.index).is_some_and(|it| it.log_id == last);
+            memory.entries = memory.entries.split_off(&(last.index + 1));
+            memory.dropped = Some(last);
+            is_own
+        };
+        let log = self.clone();
+        let write = move || log.change_head(|_| {}, |_| Ok(()));
+        if !is_own {
+            // A leader's snapshot has overtaken the log, and the next append would leave a gap.
+            return write();
+        }
+        // The disk is as good with those entries, so Raft need not wait for one that hangs.
+        tokio::spawn(async move { write() });
         Ok(())
     }
 }

@@ -327,6 +327,21 @@ pub enum Message {
     Replace(Box<Whole>),
 }
 
+impl Message {
+    /// Whether it may hold a whole ledger.
+    pub fn is_large(&self) -> bool {
+        let is_large = |entry: &Entry| {
+            matches!(&entry.payload, EntryPayload::Normal(it)
+                if matches!(it.command, Command::TakeIn(_) | Command::MergeRights(..)))
+        };
+        match self {
+            Self::Append(append) => append.entries.iter().any(is_large),
+            Self::Install(..) | Self::Replace(_) => true,
+            Self::Vote(_) | Self::PreVote(_) | Self::Transfer(_) => false,
+        }
+    }
+}
+
 /// An [`AppendResult`] in a form that can travel.
 #[derive(Serialize, Deserialize)]
 pub enum Appended {

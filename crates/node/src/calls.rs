@@ -73,11 +73,8 @@ pub enum Request {
 impl Request {
     /// Whether it may take any time, so long as it goes on arriving.
     fn is_large_write(&self) -> bool {
-        matches!(
-            self,
-            Self::Shelf(store::Request::Put(..) | store::Request::PutSpare(..))
-                | Self::Raft(_, Message::Install(..) | Message::Replace(_))
-        )
+        matches!(self, Self::Shelf(store::Request::Put(..) | store::Request::PutSpare(..)))
+            || matches!(self, Self::Raft(_, message) if message.is_large())
     }
 
     fn lane(&self) -> Lane {

@@ -15,13 +15,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 9] = [
+pub const SCENES: [(&str, fn()); 10] = [
     ("reboots", || votes_return_to_the_named_controllers(started(7, 3))),
     ("zoned reboots", || {
         votes_return_to_the_named_controllers(zoned(7, 3, |m| usize::from(m > 2)))
     }),
     ("named laggard", a_named_controller_that_cannot_learn_holds_up_no_other),
     ("lapse", machines_that_have_left_are_forgotten_and_may_still_return),
+    ("idle lapse", they_stay_forgotten_when_an_idle_ledger_is_recovered),
     ("lapsed pages", a_member_is_kept_while_it_alone_may_have_a_page),
     ("doubted member", a_member_that_was_silent_at_a_restart_is_kept),
     ("last three", a_cluster_does_not_lapse_into_fewer_copies),
@@ -117,6 +118,19 @@ fn machines_that_have_left_are_forgotten_and_may_still_return() {
         assert!(status(&mut storm, &user, removed).is_err());
     }
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+fn they_stay_forgotten_when_an_idle_ledger_is_recovered() {
+    let (mut storm, mut user) = started(5, 1);
+    user.machines.truncate(1);
+    save_some(&mut storm, &user);
+    storm.hold(Fault::Crash(4));
+    storm.pass(RESULT_AWAITED + 2 * SETTLING);
+    assert_eq!(listed(&mut storm, &user), 4);
+    storm.world.cut_power(0);
+    user.disks[0].state().contents = Default::default();
+    storm.pass(2 * SETTLING);
+    assert_eq!(listed(&mut storm, &user), 4);
 }
 
 fn a_member_is_kept_while_it_alone_may_have_a_page() {

@@ -86,6 +86,8 @@ impl Bearing {
     fn of(command: &Command, edition: Edition) -> Self {
         match command {
             Command::Mark => Self::Mark,
+            // Or a ledger that is recovered from the store would wait for them again.
+            Command::Lapse(_) if edition >= Edition::Fourth => Self::Mark,
             Command::Submit { .. } => Self::Submission,
             &Command::Begin { job, .. } => Self::Begin(job),
             &Command::Report(job, epoch, Report::Saved { .. }) => Self::Save(job, epoch),
@@ -286,6 +288,9 @@ impl Ledger {
     }
 
     fn note_expiry(&mut self, now: Moment) {
+        if self.members_stamp == now.stamp && self.edition >= Edition::Fourth {
+            self.note(now);
+        }
         let touched = self.saved.values().map(|receipt| &receipt.touched);
         if touched.chain(self.results.erased.values()).any(|&stamp| stamp == now.stamp) {
             self.note_change(now, None);

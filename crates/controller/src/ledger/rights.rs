@@ -13,8 +13,9 @@ use ebbtide_protocol::tokens::{Issuer, Revoked};
 use ebbtide_protocol::{Access, Allowance};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Rights {
     pub(super) allowance: Allowance,
     pub(super) listed: Option<u64>,
@@ -76,6 +77,19 @@ impl Rights {
             self.lineage.insert(moment.era, moment.stamp);
         }
         self
+    }
+
+    /// Takes out each user's calibrations, as rights that decide nothing. They are nearly all of the
+    /// bytes, and one entry of the log must not have them all.
+    pub fn split_off_series(&mut self) -> Vec<Self> {
+        let part = |(user, account): (&String, &mut Account)| {
+            let mut own = Account::default();
+            (own.courses, own.conclusions) =
+                (take(&mut account.courses), take(&mut account.conclusions));
+            let is_empty = own.courses.is_empty() && own.conclusions.is_empty();
+            (!is_empty).then(|| Self { accounts: [(user.clone(), own)].into(), ..Self::default() })
+        };
+        self.accounts.iter_mut().filter_map(part).collect()
     }
 
     /// The limits and shares that have a value.

@@ -256,6 +256,26 @@ async fn a_leaders_snapshot_is_seen_only_once_it_is_saved() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_purge_does_not_wait_for_a_disk_that_hangs() {
+    let (file, (thaw, thawed)) = (File::default(), std::sync::mpsc::channel::<()>());
+    let (thawed, (log, _)) = (Mutex::new(thawed), busy_machine(&file).await);
+    let mut log = log.fenced(move || {
+        _ = thawed.lock().unwrap().recv_timeout(Duration::from_secs(60));
+        Ok(())
+    });
+    let purged = async |mut log: Log| log.get_log_state().await.unwrap().last_purged_log_id;
+    log.purge(log_id(1, 2)).await.unwrap();
+    assert_eq!(purged(log.clone()).await, Some(log_id(1, 2)));
+    assert_eq!(purged(file.copy().log(2)).await, None, "it has waited");
+
+    drop(thaw);
+    log.set_address("elsewhere").unwrap();
+    let mut reopened = file.copy().log(2);
+    assert_eq!(reopened.try_get_log_entries(..).await.unwrap().len(), 1);
+    assert_eq!(purged(reopened).await, Some(log_id(1, 2)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn entries_are_applied_while_the_disk_hangs_under_a_snapshot() {
     let (file, (thaw, thawed)) = (File::default(), std::sync::mpsc::channel::<()>());
     let thawed = Mutex::new(thawed);

@@ -132,3 +132,32 @@ fn decisions_are_ordered_by_ancestry_through_any_backups_and_restores() {
         }
     }
 }
+
+#[test]
+fn calibrations_come_back_user_by_user_and_undo_no_right() {
+    let (mut old, mut new) = (new_cluster(1), new_cluster(2));
+    for user in ["ada", "bob"] {
+        allow(
+            &mut old,
+            1,
+            Some(user),
+            Allowance { jobs: Some(3), keep_s: Some(9), ..Default::default() },
+        );
+        let iterates = vec![Iterate { iteration: 1, misfit: 1.0, prior: 0.0, gradients: 2 }];
+        let reach = Change::Reach { series: "fit".into(), iterates, fresh: false };
+        commit(&mut old, 1, 1, Command::Change(user.into(), reach, None));
+    }
+    commit(&mut old, 1, 1, share(Some(Access::Read)));
+    let (mut whole, mut rights) = (new.clone(), old.rights());
+    commit(&mut whole, 2, 1, Command::MergeRights(rights.clone(), Vec::new()));
+    let series = rights.split_off_series();
+    assert_eq!(series.len(), 2);
+    for part in [rights].into_iter().chain(series) {
+        commit(&mut new, 2, 1, Command::MergeRights(part, Vec::new()));
+    }
+    for user in ["ada", "bob"] {
+        assert_eq!(new.terms(user), whole.terms(user));
+    }
+    assert!(new.allows("ada", "bob", Access::Read));
+    assert_eq!(new.rights().split_off_series().len(), 2);
+}
