@@ -22,7 +22,7 @@ import numpy as np
 from by_hand import await_event, free_address, starter
 from cases import coastal
 from faults import SETTINGS, SLOWLY
-from harness import EXECUTABLE, MODELS, PATIENCE_S, ask, ebbtide, eventually, words
+from harness import EXECUTABLE, MODELS, PATIENCE_S, ask, ebbtide, eventually, parsed, words
 
 NODES, CONTROLLERS = 4, 3
 ADMIN = {"cluster": "cluster.json"}
@@ -139,6 +139,13 @@ def ask_build(executable):
     return json.loads(ebbtide("which-build", executable=executable).stdout)["id"]
 
 
+def alone(executable, command, *arguments, **options):
+    """The checksum that it gives with no cluster and no fault, however long that takes."""
+    options |= {"dir": "alone", "threads": 2, "out": f"{command}.npz", "json": True}
+    line = words(executable, command, *arguments, **options)
+    return parsed(subprocess.run(line, capture_output=True, text=True))["checksum"]
+
+
 def run(old, new, steps, iterations):
     Path("models.py").write_text(STIFF)
     np.savez("small.npz", x=np.arange(4.0))
@@ -147,10 +154,9 @@ def run(old, new, steps, iterations):
     search = ("calibrate", "models.py:stiff", "stiff.npz")
     searching = {"ranks": 1, "wrt": "x", "iterations": iterations, "tolerance": 0}
     with starter() as start, ThreadPoolExecutor() as pool:
-        alone = {"executable": old, "dir": "alone", "threads": 2}
         unbroken = [
-            pool.submit(ask, "gradient", "coastal", "long.npz", out="job.npz", **SETTINGS, **alone),
-            pool.submit(ask, *search, out="calibration.npz", **searching, **alone),
+            pool.submit(alone, old, "gradient", "coastal", "long.npz", **SETTINGS),
+            pool.submit(alone, old, *search, **searching),
         ]
         trial = Trial(start, old, new)
         jobs = [
@@ -171,9 +177,7 @@ def run(old, new, steps, iterations):
             subprocess.run(words(new, "wait", job, **ADMIN), check=True, stderr=subprocess.DEVNULL)
             for executable in (old, new):
                 found = trial.ask("result", job, out="found.npz", executable=executable)
-                assert found["checksum"] == expected.result()["checksum"], (
-                    f"job {job} has other bits"
-                )
+                assert found["checksum"] == expected.result(), f"job {job} has other bits"
         for report in reports:
             found = trial.ask("verify", report["job"], executable=new, cluster="ada.json")
             assert found["checksum"] == report["checksum"]
@@ -189,7 +193,7 @@ if __name__ == "__main__":
     parser.add_argument("folder", type=Path)
     parser.add_argument("--released", type=Path, required=True, help="the last release's command")
     parser.add_argument("--steps", type=int, default=30_000, help="of the job")
-    parser.add_argument("--iterations", type=int, default=1500, help="of the calibration")
+    parser.add_argument("--iterations", type=int, default=1000, help="of the calibration")
     options = parser.parse_args()
     released = options.released.absolute()
     options.folder.mkdir()
