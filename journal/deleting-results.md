@@ -28,6 +28,9 @@ controllers that lost their leader within those 5 s would become sure with nothi
 Results from after the doubt are deleted as usual. An absent machine cannot know their groups, so one
 dead machine pins at most what the cluster held when its controllers started.
 
+The pages of the archive from before the doubt stay too. The first version of the fix missed that: a filed
+result that had lapsed was then on no page which a merger read, and went once its witness was heard.
+
 | Option | Why not |
 |---|---|
 | A longer time limit | It had already grown from 3 s to 5 minutes. |

@@ -226,7 +226,13 @@ impl Ledger {
         let pages = self.results.pages.values().map(|page| page.hash);
         let needed: BTreeSet<_> = needed.chain(pages).collect();
         self.predecessors.retain(|_, predecessor| within(predecessor.ended, PREDECESSORS_KEPT));
-        self.pins.retain(|hash, pin| needed.contains(hash) || within(pin.used, UPLOADS_KEPT));
+        // A page, which no user holds, may be one that an unheard machine's ledger still lists.
+        let is_doubted = |pin: &Pin| {
+            !self.unheard.is_empty() && pin.holds.is_empty() && pin.group.lease <= self.doubted
+        };
+        self.pins.retain(|hash, pin| {
+            needed.contains(hash) || within(pin.used, UPLOADS_KEPT) || is_doubted(pin)
+        });
         for pin in self.pins.values_mut() {
             pin.holds.retain(|_, hold| hold.is_used || within(hold.asked, UPLOADS_KEPT));
         }

@@ -490,6 +490,11 @@ impl Controller {
             let bytes = self.node.store().get(page?).await.ok()?;
             blocking(|| stored::decode::<Page, _>(&bytes).ok())
         };
+        for [own, other] in merger.outdated_pages() {
+            if let (Some(own), Some(other)) = (read(Some(own)).await, read(Some(other)).await) {
+                blocking(|| merger.reprieve([own, other]));
+            }
+        }
         for (number, [before, after]) in merger.own_pages() {
             let page = read(before).await;
             let next = if after == before { page.clone() } else { read(after).await };

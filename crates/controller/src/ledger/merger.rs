@@ -172,6 +172,30 @@ impl<'a> Merger<'a> {
         }
     }
 
+    /// The pages of theirs that we have gone on from, each with ours, if they have set a retention
+    /// meanwhile. Only those can tell which results have lapsed here for want of it.
+    pub fn outdated_pages(&self) -> Vec<[Blob; 2]> {
+        let Self { ours, theirs, .. } = self;
+        let has_ruled = theirs.accounts.keys().any(|it| theirs.ruled_beyond(ours, it).is_some());
+        let outdated = self.pages().into_iter().filter_map(|(number, shelved)| match shelved {
+            [Shelved::Page(own), Shelved::Superseded] if has_ruled => {
+                Some([own, *theirs.results.pages.get(&number)?])
+            }
+            _ => None,
+        });
+        outdated.collect()
+    }
+
+    /// For each of those, once the pages are merged.
+    pub fn reprieve(&mut self, [own, theirs]: [Page; 2]) {
+        let ledger = self.theirs;
+        for (&id, receipt) in theirs.iter().filter(|(id, _)| ledger.page_for(**id).is_some()) {
+            let filed = self.merged.page_for(id).and(own.get(&id));
+            let next = self.merged.saved.get(&id).or(filed).cloned();
+            self.withhold_the_reprieved(id, receipt, next.as_ref());
+        }
+    }
+
     /// The other ledger has set a retention that we did not know of. A claim that we have dropped may
     /// have lapsed only for that reason, and nothing tells that from a removal.
     fn withhold_the_reprieved(&mut self, id: JobId, receipt: &Receipt, next: Option<&Receipt>) {

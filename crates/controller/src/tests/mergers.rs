@@ -540,6 +540,19 @@ fn a_witness_that_is_no_longer_a_member_stays_unheard_and_can_be_drained() {
 }
 
 #[test]
+fn a_page_that_a_witness_may_list_stays_until_that_is_heard() {
+    let (mut ours, page) = (Ledger::default(), Upload::of(b"a page that has been replaced"));
+    for command in [Command::PinPage(page), Command::Doubt, Command::Unheard(["1".into()].into())] {
+        commit(&mut ours, 1, 1, command);
+    }
+    idle_for_two_hours(&mut ours);
+    assert!(ours.pinned(page).is_some());
+    commit(&mut ours, 1, 1, Command::Unheard([].into()));
+    idle_for_two_hours(&mut ours);
+    assert!(ours.pinned(page).is_none());
+}
+
+#[test]
 fn crossed_mergers_bury_neither_of_two_results() {
     let ([mut first, mut second], _) = two_lives();
     let job = save(&mut first, Some(1), 5);

@@ -51,7 +51,12 @@ fn outlast(absence: Duration) {
     if is_lifted {
         lab.retain(Some(60));
     }
+    if chance::one_in(2) {
+        lab.operate(Change::List(0));
+    }
     let kept @ (job, _) = &lab.save_reusable();
+    // Its retention must have begun before it is filed.
+    lab.storm.pass(Duration::from_secs(10));
     let first =
         |lab: &mut Lab| if is_lifted { lab.retain(None) } else { lab.save_for("bob", kept) };
     lab.live_twice(first, |lab| {
