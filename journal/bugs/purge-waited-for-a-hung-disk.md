@@ -6,8 +6,8 @@
 
 **Cause.** A purge returned only once the disk had dropped the entries.
 
-**Fix.** The entries leave the memory at once, and the disk with the next write of the log's head, which is begun in the
-background. A log that still has them is as good. A purge past the log's end, after a leader's snapshot, still waits, since the
+**Fix.** The entries leave the memory at once, and the disk with the next write of the log's head, for which Raft waits
+no longer than for a snapshot. A log that still has them is as good. A purge past the log's end, after a leader's snapshot, still waits, since the
 next append would leave a gap.
 
 **Cost.** None is known.

@@ -7,7 +7,7 @@ use super::ledger::{Ledger, Life, NodeId};
 use super::raft::{Entry, Image, LogId, Membership, Proposal, Types, Vote, placed};
 use ebbtide_persist::{Verdict, unknown};
 use ebbtide_protocol::stored::{self, Stored, unseal};
-use ebbtide_protocol::timeouts::{LOG_PATIENCE, WRITES_REMEMBERED};
+use ebbtide_protocol::timeouts::{LOG_PATIENCE, SNAPSHOT_AWAITED, WRITES_REMEMBERED};
 use ebbtide_store::blocking;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::{BasicNode, EntryPayload};
@@ -20,7 +20,7 @@ use std::ops::{RangeBounds, RangeInclusive};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// Entries by index, and the two keys below.
 const RECORDS: TableDefinition<u64, &[u8]> = TableDefinition::new("records");
@@ -602,8 +602,10 @@ impl RaftLogStorage<Types> for Log {
             return write();
         }
         // The disk is as good with those entries, so Raft need not wait for one that hangs.
-        tokio::spawn(async move { write() });
-        Ok(())
+        match timeout(SNAPSHOT_AWAITED, tokio::spawn(async move { write() })).await {
+            Ok(done) => done.map_err(io::Error::other)?,
+            Err(_) => Ok(()),
+        }
     }
 }
 
