@@ -323,12 +323,13 @@ def test_a_server_alone_is_no_reference(forward, cluster):
     assert [two.misfit, five.misfit] == pytest.approx([wanted] * 2, rel=1e-14)
 
 
-def test_a_partition_for_one_rank_count_has_no_reference(cluster):
+def test_a_partition_for_one_rank_count_has_no_reference(forward):
     def model(comm, inputs):
         mine = np.flatnonzero(np.asarray(inputs["owner"]) == comm.rank)
         eb.add_misfit(inputs["x"][mine] * comm.sum(inputs["x"][mine]))
 
-    result = only_with_a_word(model, INPUTS | {"owner": np.arange(24) % 4}, 4, cluster)
+    with pytest.warns(UserWarning, match="not compared with fewer ranks"):
+        result = forward(model, INPUTS | {"owner": np.arange(24) % 4}, ranks=4)
     assert result.misfit == pytest.approx(INPUTS["x"].sum() ** 2, rel=1e-14)
     assert result.provenance["rank_check"].startswith("not compared")
 

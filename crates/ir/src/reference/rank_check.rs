@@ -28,7 +28,7 @@ pub enum Standing {
     Shown,
     /// There is nothing to compare, or the user has done without.
     Waived,
-    /// No fewer ranks do the whole model. Its jobs are refused until the comparison is waived.
+    /// The model cannot be traced on fewer ranks. Its jobs are refused until the comparison is waived.
     NoReference,
     /// The comparison shows less than one with the serial run would.
     Short,

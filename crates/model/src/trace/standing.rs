@@ -22,7 +22,7 @@ pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Res
     let loosest = Some(comparing::loosest_solve(&job.recorders)).filter(|&it| it > 0.0);
     let note = loosest.map(|it| (RankTolerance::LOOSEST_SOLVE.into(), format!("{it:e}").into()));
     job.program.notes.extend(note);
-    let Search { mut fewest, lacks_members, obstacle } = fewest::search(job, retrace)?;
+    let Search { mut fewest, lacks_members, obstacle, was_traced } = fewest::search(job, retrace)?;
     let Findings { edits, hashes, objection, doubt, own_copies } =
         terms::examine(job, fewest.as_ref())?;
     if let Some(doubt) = doubt {
@@ -87,7 +87,8 @@ pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Res
         (_, None) => Standing::Waived
             .saying("not compared, since the model says that its terms are each rank's own"),
         _ => match obstacle.filter(|_| !lacks_members) {
-            Some(why) => Standing::NoReference
+            // A partition file says for itself which count it is for, and so needs no word.
+            Some(why) => if was_traced { Standing::Short } else { Standing::NoReference }
                 .saying(format!("not compared with fewer ranks, on which the model fails: {why}")),
             None => Standing::Waived.saying(
                 "not compared, since fewer ranks cannot do the terms that are not each rank's own",

@@ -23,6 +23,8 @@ pub(super) struct Search {
     pub lacks_members: bool,
     /// How the model first failed.
     pub obstacle: Option<String>,
+    /// Whether it could be traced on any, though it may not have been whole there.
+    pub was_traced: bool,
 }
 
 pub(super) fn search(job: &Trace, retrace: &mut Retrace) -> Result<Search, Error> {
@@ -30,13 +32,13 @@ pub(super) fn search(job: &Trace, retrace: &mut Retrace) -> Result<Search, Error
     let [of_own, of_others] =
         [true, false].map(|are_own| LazyCell::new(move || Coverage::of_terms(job, are_own)));
     let of_all = LazyCell::new(|| Coverage::of_all(job));
-    let (mut found, mut was_traced) = (Search::default(), false);
+    let mut found = Search::default();
     for count in (1..ranks).filter(|&count| count <= SEVERAL || ranks.is_multiple_of(count)) {
-        if was_traced && count > FEW {
+        if found.was_traced && count > FEW {
             break;
         }
         let traced = retrace(count)?;
-        was_traced |= traced.is_ok();
+        found.was_traced |= traced.is_ok();
         match traced {
             Ok(trace)
                 if let Some(table) = partition_beyond(job, count)
