@@ -14,7 +14,7 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
-from ebbtide.files.openings import recording
+from ebbtide.files.openings import Openings, recording
 from ebbtide.files.restarts import notes_of_reading
 from ebbtide.files.sparing import guarding
 from ebbtide.forks import claim_threads
@@ -133,11 +133,12 @@ def traced(
 ) -> TracedModel:
     claim_threads()
     is_users = ":" in os.fspath(model) if isinstance(model, str | os.PathLike) else callable(model)
-    with recording() if is_users else nullcontext(set[str]()) as opened:
+    with recording() if is_users else nullcontext(Openings()) as opened:
         program = _found_and_traced(model, dataset, ranks, wrt, plain_ranks)
-    program._sources |= opened
-    for note in notes_of_reading(program._sources) if is_users else ():
+    # Another thread's files must not be opened, since it may be writing them.
+    for note in notes_of_reading(program._sources | opened.own) if is_users else ():
         program._program = program._program.with_note(note, "")
+    program._sources |= opened
     check_one_start(dataset, program.inputs)
     dataset.other_sources |= program._sources
     return program

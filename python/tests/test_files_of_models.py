@@ -1,5 +1,7 @@
 """A result is not saved over a file that its job has read, be it one of the inputs or not."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import netCDF4
 import numpy as np
 import pytest
@@ -147,3 +149,15 @@ def test_a_file_is_known_by_its_url(run, tmp_path):
         eb.record("salt", 2 * inputs["salt"][...])
 
     assert_spared(eb.forward(doubled, f"file://{tmp_path}/start.nc", **run), "start.nc")
+
+
+def test_what_another_thread_opens_meanwhile_is_no_part_of_the_program(run):
+    def model_of(name):
+        def model(comm, inputs):
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(lambda: np.load(name).close()).result()
+            eb.add_misfit(inputs["k"][...])
+
+        return model
+
+    assert not any("result" in note for note in eb.trace(model_of("start.npz"), K)._program.notes)

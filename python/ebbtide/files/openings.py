@@ -6,6 +6,7 @@ import functools
 import importlib
 import os
 import struct
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -19,15 +20,25 @@ _IN_OPEN, _IN_Q_OVERFLOW, _IN_ISDIR = 0x20, 0x4000, 0x4000_0000
 #: A watch, a mask, a cookie, and the length of the name that follows.
 _EVENT = struct.Struct("iIII")
 
-#: By their ids, the sets that `recording` is filling. Zarr reads in threads of its own.
-_RECORDS: dict[int, set[str]] = {}
+
+class Openings(set[str]):
+    """The files that any thread has opened."""
+
+    def __init__(self) -> None:
+        self.thread = threading.get_ident()
+        #: Those of the recording thread, and the parts of stores, which Zarr's threads read.
+        self.own: set[str] = set()
+
+
+#: By their ids, the sets that `recording` is filling.
+_RECORDS: dict[int, Openings] = {}
 
 
 @contextmanager
-def recording() -> Iterator[set[str]]:
+def recording() -> Iterator[Openings]:
     """Gives a set of the files that are opened meanwhile, and that a result could replace."""
     _listen()
-    opened: set[str] = set()
+    opened = Openings()
     _RECORDS[id(opened)] = opened
     try:
         yield opened
@@ -61,7 +72,9 @@ def _note(path: Any, *_: object) -> None:
             names = *file.parts, *file.resolve().parts
             if any(name.lower().endswith((*FORMATS,)) for name in names) and file.is_file():
                 for opened in [*_RECORDS.values()]:
-                    opened.add(str(file.resolve()))
+                    opened.add(found := str(file.resolve()))
+                    if opened.thread == threading.get_ident() or ".zarr/" in found.lower():
+                        opened.own.add(found)
 
 
 @contextmanager

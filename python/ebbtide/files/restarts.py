@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from operator import attrgetter
 from pathlib import Path
 from typing import Any
 
@@ -11,8 +12,9 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files.dataset import Dataset
+from ebbtide.files.netcdf import look_into
 from ebbtide.files.ranges import parts_of
-from ebbtide.files.reading import is_npz
+from ebbtide.files.versions import ZIP, begins_with
 
 #: Before a result's name, the note of a program whose model has read that result. It holds wherever
 #: the program and the file are moved. `earlier.rs` reads it too.
@@ -23,17 +25,13 @@ def notes_of_reading(files: Iterable[str]) -> set[str]:
     """Those for a model that has opened these files, or parts of these stores."""
     stores = {x for file in files for x in Path(file).parents if x.suffix.lower() == ".zarr"}
     alone = {Path(x) for x in files if stores.isdisjoint(Path(x).parents)}
-    found = set()
-    for path in stores | alone:
-        with suppress(InputError):
-            found.add(_note(_provenance(Dataset(path))))
-    return found - {READ}
+    return {_note(_provenance(path)) for path in stores | alone} - {READ}
 
 
 def check_unread(path: Path, new: Any, notes: Mapping[str, str], starts: Iterable[Any]) -> None:
     """`new` is to replace the result at `path`. `notes` are those of its programs, and `starts` are
     inputs that its provenance lacks."""
-    made_by = _provenance(earlier := Dataset(path))
+    earlier, made_by = Dataset(path), _provenance(path)
     if _note(made_by) in notes:
         raise InputError(f"cannot write {path}: it would overwrite a file which the job reads")
     given = _checksums(new.attrs) | {checksum([x]) for x in starts}
@@ -93,11 +91,17 @@ def _as_variable(array: Any) -> Any:
     return array if hasattr(array, "dims") else xarray.DataArray(array).variable
 
 
-def _provenance(file: Dataset) -> Mapping[str, Any]:
-    if not is_npz(file.source):
-        return dict(getattr(file.source, "attrs", {}))
-    with suppress(KeyError, TypeError, ValueError):
-        return dict(json.loads(file.source["provenance"].item()))
+def _provenance(path: Path) -> Mapping[str, Any]:
+    """It opens no more of the file than that, and syncs no writer."""
+    with suppress(Exception):  # What cannot be read is no result.
+        if path.is_dir():
+            import zarr
+
+            return dict(zarr.open_group(path, mode="r", use_consolidated=False).attrs)
+        if not begins_with(path, ZIP):
+            return dict(look_into(path, attrgetter("__dict__")))
+        with np.load(path) as archive:
+            return dict(json.loads(archive["provenance"].item()))
     return {}
 
 
