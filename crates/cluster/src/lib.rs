@@ -507,7 +507,11 @@ impl Host for System {
     }
 
     fn scratch_file(&self) -> Result<Box<dyn ScratchFile>> {
-        Ok(Box::new(Unnamed::new_in(self.scratch())?))
+        Ok(Box::new(ebbtide_contract::PacedFile::new(Unnamed::new_in(self.scratch())?.0)))
+    }
+
+    fn is_scratch_in_memory(&self) -> bool {
+        ebbtide_contract::DiskSpace::of(self.scratch()).is_in_memory
     }
 
     fn wall_clock(&self) -> Duration {

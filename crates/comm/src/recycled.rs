@@ -4,6 +4,7 @@
 //! as long as filling it. Pages that the cache has just given up cost nothing. See `journal/fresh-pages.md`.
 
 use crate::{Volume, lock};
+use ebbtide_contract::PacedFile;
 use rustix::fs::Advice;
 use std::collections::VecDeque;
 use std::fs::File;
@@ -14,9 +15,7 @@ use std::sync::{Arc, Mutex, mpsc};
 
 /// The cache has pages of up to half of this, and gives up only whole ones.
 const CHUNK_BYTES: u64 = 4 << 20;
-/// A chunk goes to the disk once so many others have been used after it.
-const OPEN_CHUNKS: usize = 8;
-/// It leaves the cache after so many, unless the disk has not taken it by then.
+/// A chunk leaves the cache once so many others have been used after it. The disk has it by then.
 const HELD_CHUNKS: usize = 64;
 /// Of the processor's time for a byte, over a whole probe. With cheap pages it is about 0.5.
 const DEAR_NS: f64 = 1.5;
@@ -24,7 +23,7 @@ const PROBE_BYTES: u64 = 32 << 20;
 
 #[derive(Debug)]
 pub struct Recycled {
-    file: Arc<File>,
+    file: PacedFile,
     state: Mutex<State>,
 }
 
@@ -38,33 +37,26 @@ enum State {
 
 /// By their numbers, with the one that was used last at the back.
 #[derive(Debug, Default)]
-struct Chunks {
-    written: VecDeque<u64>,
-    held: VecDeque<u64>,
-}
+struct Chunks(VecDeque<u64>);
 
 impl Chunks {
-    /// Gives those to release. That starts the writing of a chunk, or drops one that has been written.
-    fn touch(&mut self, chunk: u64, is_written: bool) -> [Option<u64>; 2] {
-        let renew = |chunks: &mut VecDeque<u64>, most: usize| {
-            chunks.retain(|&other| other != chunk);
-            chunks.push_back(chunk);
-            (chunks.len() > most).then(|| chunks.pop_front())?
-        };
-        let closed = is_written.then(|| renew(&mut self.written, OPEN_CHUNKS)).flatten();
-        [closed, renew(&mut self.held, HELD_CHUNKS)]
+    /// Gives one to release.
+    fn touch(&mut self, chunk: u64) -> Option<u64> {
+        self.0.retain(|&other| other != chunk);
+        self.0.push_back(chunk);
+        (self.0.len() > HELD_CHUNKS).then(|| self.0.pop_front())?
     }
 }
 
 impl Recycled {
     pub fn new(file: File) -> Self {
-        Self { file: file.into(), state: State::Probing([0; 2]).into() }
+        Self { file: PacedFile::new(file), state: State::Probing([0; 2]).into() }
     }
 
-    fn touch(&self, offset: u64, len: u64, is_written: bool) {
+    fn touch(&self, offset: u64, len: u64) {
         if let State::Recycling(chunks, releases) = &mut *lock(&self.state) {
-            let due = chunks_of(offset, len).flat_map(|chunk| chunks.touch(chunk, is_written));
-            due.flatten().for_each(|chunk| _ = releases.send(chunk));
+            let due = chunks_of(offset, len).flat_map(|chunk| chunks.touch(chunk));
+            due.for_each(|chunk| _ = releases.send(chunk));
         }
     }
 
@@ -79,7 +71,7 @@ impl Recycled {
     }
 
     fn recycling(&self) -> Option<State> {
-        let ((releases, due), file) = (mpsc::channel(), Arc::downgrade(&self.file));
+        let ((releases, due), file) = (mpsc::channel(), Arc::downgrade(self.file.file()));
         let release = move |chunk: u64| {
             let (offset, len) = (chunk * CHUNK_BYTES, NonZero::new(CHUNK_BYTES));
             _ = file.upgrade().map(|it| rustix::fs::fadvise(it, offset, len, Advice::DontNeed));
@@ -93,35 +85,39 @@ impl Recycled {
 impl Volume for Recycled {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (before, len) = (own_ns(), bytes.len() as u64);
-        Volume::write(&*self.file, offset, bytes)?;
+        self.file.write_at(offset, bytes)?;
         self.probe(len, own_ns() - before);
-        self.touch(offset, len, true);
+        self.touch(offset, len);
         Ok(())
     }
 
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        self.touch(offset, bytes.len() as u64, false);
-        Volume::read(&*self.file, offset, bytes)
+        self.touch(offset, bytes.len() as u64);
+        Volume::read(&**self.file.file(), offset, bytes)
     }
 
     fn expect(&self, offset: u64, len: u64) {
         // These stay until they have been read.
         if let State::Recycling(chunks, _) = &mut *lock(&self.state) {
-            chunks.held.retain(|chunk| !chunks_of(offset, len).contains(chunk));
+            chunks.0.retain(|chunk| !chunks_of(offset, len).contains(chunk));
         }
-        self.file.expect(offset, len);
+        self.file.file().expect(offset, len);
     }
 
     fn clear(&self) {
-        self.file.clear();
+        self.file.file().clear();
     }
 
     fn free_bytes(&self) -> u64 {
-        self.file.free_bytes()
+        self.file.file().free_bytes()
+    }
+
+    fn keeps_up(&self) -> bool {
+        self.file.keeps_up()
     }
 
     fn held_bytes(&self) -> u64 {
-        self.file.held_bytes()
+        self.file.file().held_bytes()
     }
 }
 
@@ -138,12 +134,10 @@ fn own_ns() -> u64 {
 }
 
 #[test]
-fn a_chunk_is_released_once_to_be_written_and_again_when_it_is_long_unused() {
+fn a_chunk_is_released_when_it_is_long_unused() {
     let (mut chunks, mut released) = (Chunks::default(), Vec::new());
     for chunk in 1..=100 {
-        released.extend(chunks.touch(chunk, true).into_iter().flatten());
-        released.extend(chunks.touch(0, false).into_iter().flatten());
+        released.extend(chunks.touch(chunk).into_iter().chain(chunks.touch(0)));
     }
-    let times = |chunk| released.iter().filter(|&&it| it == chunk).count();
-    assert_eq!([0, 1, 37, 38, 92, 93].map(times), [0, 2, 2, 1, 1, 0]);
+    assert_eq!(released, Vec::from_iter(1..=37));
 }

@@ -265,12 +265,19 @@ pub struct MemoryVolume {
     pub free_bytes: AtomicU64,
     /// Writes past this offset fail, whatever it has said.
     pub fails_beyond: AtomicU64,
+    /// Once it is this long, it says that its disk does not keep up.
+    pub slow_beyond: AtomicU64,
 }
 
 impl Default for MemoryVolume {
     fn default() -> Self {
         let ample = || AtomicU64::new(1 << 40);
-        Self { bytes: Mutex::default(), free_bytes: ample(), fails_beyond: ample() }
+        Self {
+            bytes: Mutex::default(),
+            free_bytes: ample(),
+            fails_beyond: ample(),
+            slow_beyond: ample(),
+        }
     }
 }
 
@@ -302,6 +309,10 @@ impl Volume for MemoryVolume {
 
     fn free_bytes(&self) -> u64 {
         self.free_bytes.load(Relaxed)
+    }
+
+    fn keeps_up(&self) -> bool {
+        (self.bytes().len() as u64) < self.slow_beyond.load(Relaxed)
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 /// Snapshots stop only here, so that no job's payloads can take the room that a plan counted on.
 const LAST_BYTES: u64 = SCARCE_BYTES + (64 << 20);
 
-/// A file that is never synced.
+/// A file that need not outlast a power cut.
 pub trait Volume: std::fmt::Debug + Send + Sync {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
@@ -21,6 +21,10 @@ pub trait Volume: std::fmt::Debug + Send + Sync {
     fn clear(&self);
     /// Of the disk that it is on.
     fn free_bytes(&self) -> u64;
+    /// Whether its writes seldom wait for that disk.
+    fn keeps_up(&self) -> bool {
+        true
+    }
     /// What it takes of that disk.
     fn held_bytes(&self) -> u64 {
         0
@@ -32,6 +36,8 @@ pub struct Allotment {
     pub volume: Arc<dyn Volume>,
     most_bytes: u64,
     spared_bytes: u64,
+    /// Whether it waits for a slow disk. Otherwise it leaves that to those that do.
+    is_needed: bool,
     is_used: AtomicBool,
     has_given_way: AtomicBool,
 }
@@ -46,6 +52,7 @@ impl Allotment {
             volume,
             most_bytes: room.min(most_bytes.unwrap_or(u64::MAX)),
             spared_bytes: free - room,
+            is_needed: false,
             is_used: (held_bytes > 0).into(),
             has_given_way: false.into(),
         }
@@ -61,7 +68,12 @@ impl Allotment {
         let usual = Self::new(volume, most_bytes, held_bytes);
         let left = usual.volume.free_bytes().min(SPARED_BYTES).saturating_sub(LAST_BYTES);
         let most_bytes = usual.most_bytes.max(left.min(most_bytes.unwrap_or(u64::MAX)));
-        Self { most_bytes, spared_bytes: LAST_BYTES, ..usual }
+        Self { most_bytes, spared_bytes: LAST_BYTES, is_needed: true, ..usual }
+    }
+
+    /// Leaves so much of its room to the job's snapshots.
+    pub fn beside(self, shelf_bytes: u64) -> Self {
+        Self { most_bytes: self.most_bytes.saturating_sub(shelf_bytes), ..self }
     }
 
     pub fn most_bytes(&self) -> u64 {
@@ -71,7 +83,8 @@ impl Allotment {
     pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let len = bytes.len() as u64;
         let is_full = self.volume.free_bytes().saturating_sub(len) < self.spared_bytes;
-        if is_full || offset + len > self.most_bytes || self.has_given_way() {
+        let is_slow = !self.is_needed && !self.volume.keeps_up();
+        if is_full || is_slow || offset + len > self.most_bytes || self.has_given_way() {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.is_used.store(true, SeqCst);

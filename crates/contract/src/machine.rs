@@ -1,6 +1,7 @@
 //! What this machine has free.
 
 use ebbtide_ir::address_space;
+use serde::{Deserialize, Serialize};
 use std::path::Path;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -10,6 +11,22 @@ pub const SCARCE_BYTES: u64 = 256 << 20;
 pub const SPARED_BYTES: u64 = 2 * SCARCE_BYTES;
 /// What a worker maps beside its ranks' memory: code, stacks, and the unused ends of its heaps.
 const OWN_MAPPINGS: u64 = 256 << 20;
+
+/// What a machine has for its workers' files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    /// Its files then take memory that the system cannot give up.
+    pub is_in_memory: bool,
+}
+
+impl DiskSpace {
+    pub fn of(folder: &Path) -> Self {
+        const TMPFS: rustix::fs::FsWord = 0x0102_1994;
+        let is_in_memory = rustix::fs::statfs(folder).is_ok_and(|it| it.f_type == TMPFS);
+        Self { free_bytes: free_disk(folder), is_in_memory }
+    }
+}
 
 /// What the disk of a folder has free.
 pub fn free_disk(folder: &Path) -> u64 {

@@ -24,8 +24,7 @@ pub struct Options {
     /// The most that a worker may keep on disk, for each of its ranks. With `None`, half of what
     /// its disk has free.
     pub disk_bytes: Option<u64>,
-    /// What the machines' disks have free together. With `None`, what this machine has for
-    /// temporary files.
+    /// What each machine's disk is taken to have free. With `None`, what it does have.
     pub free_disk_bytes: Option<u64>,
     /// The most steps to repeat, for each step of the run.
     pub max_recompute: f64,

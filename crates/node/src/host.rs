@@ -66,6 +66,10 @@ pub trait Host: Send + Sync {
             Ok(ebbtide_contract::free_disk(&file.path()))
         })
     }
+    /// Whether what workers write takes memory.
+    fn is_scratch_in_memory(&self) -> bool {
+        false
+    }
     /// An empty file that a worker writes too.
     fn cache_file(&self) -> Result<Box<dyn ScratchFile>> {
         self.scratch_file()
@@ -127,8 +131,27 @@ impl ScratchFile for Unnamed {
     }
 
     fn path(&self) -> PathBuf {
-        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd()).into()
+        path_of(&self.0)
     }
+}
+
+/// An unnamed file that may take gigabytes.
+impl ScratchFile for ebbtide_contract::PacedFile {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        Self::write_at(self, offset, bytes)
+    }
+
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.file().read_exact_at(bytes, offset)
+    }
+
+    fn path(&self) -> PathBuf {
+        path_of(self.file())
+    }
+}
+
+fn path_of(file: &File) -> PathBuf {
+    format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()).into()
 }
 
 /// What a node starts from.

@@ -214,6 +214,12 @@ pub struct Room {
     pub layout: Layout,
     /// What the ranks may use of each machine.
     pub seats: Vec<Capacity>,
+    /// By seat, once they are known.
+    #[serde(default)]
+    pub disks: Vec<ebbtide_contract::DiskSpace>,
+    /// Such a job is not refused because the disks have filled since it began.
+    #[serde(default)]
+    pub is_under_way: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

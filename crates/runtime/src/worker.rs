@@ -138,9 +138,7 @@ impl Worker {
         let halos = (plan.keeps_payloads && links.is_some()).then(|| {
             let share = pieces[0].load.bytes as f64 / plan.total_bytes as f64;
             let disk_bytes = disk_bytes.map(|all| (share * all as f64) as u64);
-            let Keeping { volume, disk_bytes, .. } =
-                keeping(plan, &pieces, payloads.clone(), disk_bytes);
-            let sizes = [held_bytes, plan.shelf_bytes(pieces[0].snapshot_bytes.iter().copied())];
+            let (volume, sizes) = (payloads.clone(), [held_bytes, shelf_bytes(plan, &pieces)]);
             Arc::new(rank::KeptHalos::new(volume, disk_bytes, sizes, identity(plan, &pieces[0])))
         });
         let copies = halos.clone().zip(links.clone()).filter(|_| plan.disk_snapshots > 0);
@@ -150,7 +148,7 @@ impl Worker {
         });
         let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
             .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
-        let disk_left = beside_shelves(disk_bytes, plan, &pieces);
+        let disk_left = disk_bytes.map(|all| all.saturating_sub(shelf_bytes(plan, &pieces)));
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
         // A block's engine has memory of its own.
         let stored_bytes =
@@ -500,9 +498,8 @@ fn identity(plan: &Plan, piece: &Piece) -> u64 {
     twox_hash::XxHash3_64::oneshot(&postcard::to_stdvec(&all).expect("a vector can grow"))
 }
 
-fn beside_shelves(disk_bytes: Option<u64>, plan: &Plan, pieces: &[Piece]) -> Option<u64> {
-    let shelved = pieces.iter().map(|piece| plan.shelf_bytes(piece.snapshot_bytes.iter().copied()));
-    disk_bytes.map(|all| all.saturating_sub(shelved.sum()))
+fn shelf_bytes(plan: &Plan, pieces: &[Piece]) -> u64 {
+    pieces.iter().map(|piece| plan.shelf_bytes(piece.snapshot_bytes.iter().copied())).sum()
 }
 
 fn keeping(
@@ -518,7 +515,8 @@ fn keeping(
         ranks: pieces.iter().map(|piece| piece.rank).collect(),
         memory_bytes: pieces.iter().map(|piece| piece.keeping_bytes).sum(),
         volume,
-        disk_bytes: beside_shelves(disk_bytes, plan, pieces),
+        disk_bytes,
+        shelf_bytes: shelf_bytes(plan, pieces),
         identity: blake3::hash(fingerprints.as_flattened()).into(),
     }
 }

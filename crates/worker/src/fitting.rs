@@ -1,7 +1,8 @@
 //! Whether a job fits some machines, and how. `plan`, a submission and a job's lead all ask here.
 
 use super::{Room, SLOWNESS, usual_speed};
-use ebbtide_protocol::{Capacity, Error, Layout, Result};
+use ebbtide_contract::{DiskSpace, disk_room};
+use ebbtide_protocol::{Capacity, Error, Result};
 use ebbtide_runtime::Error::Refused;
 use ebbtide_runtime::{MachineShare, Machines, Options, PlannedJob, Summary};
 
@@ -27,29 +28,66 @@ pub(super) fn fit_by_speeds(
     speeds: &[f64],
     may_drift: bool,
 ) -> Result<PlannedJob> {
-    let machines = machines(&room.seats, speeds, &room.layout, may_drift);
+    let within =
+        |room: &Room| with_files_in_memory(room, |it| on_some(it, summary, speeds, may_drift));
+    let refusal = match within(room) {
+        Err(Error::Job(Refused(refusal))) => refusal,
+        planned => return planned,
+    };
+    let (own, mut endless) = (room.disks.first().map(|it| it.free_bytes), room.clone());
+    endless.disks.clear();
+    let fits_with = |free| within(&endless.clone().with_free_disk(free)).is_ok();
+    if !fits_with(u64::MAX) {
+        return Err(Error::Job(Refused(refusal)));
+    }
+    // It has been accepted for disks like the first one, so it makes do with these.
+    let free = room.options.free_disk_bytes.or(own);
+    if room.is_under_way || free.is_some_and(fits_with) {
+        let options = Options { max_recompute: f64::INFINITY, ..room.options.clone() };
+        let mut job = within(&Room { options, ..room.clone() })?;
+        job.plan.max_recompute = room.options.max_recompute;
+        return Ok(job);
+    }
+    Err(match free.map(|free| disk_room(free, true)) {
+        Some(0) => Error::Full("make room for the job's snapshots, or give it more memory".into()),
+        _ => Error::Refused(format!(
+            "the disks have too little room for the job's snapshots, so {refusal}"
+        )),
+    })
+}
+
+/// Where a folder is in memory, the job's files get only what its ranks leave of that.
+fn with_files_in_memory(
+    room: &Room,
+    plan: impl Fn(&Room) -> Result<PlannedJob>,
+) -> Result<PlannedJob> {
+    let (mut job, mut capped) = (plan(room)?, room.clone());
+    let in_memory = room.disks.iter().filter(|disk| disk.is_in_memory);
+    let room_of = |disk: &DiskSpace| disk_room(disk.free_bytes, room.options.disk_bytes.is_some());
+    let Some(most) = in_memory.map(room_of).max() else { return Ok(job) };
+    let (all, ranks) = (room.options.machine_bytes.unwrap_or(u64::MAX), u64::from(job.plan.ranks));
+    let pooled = most.saturating_mul(room.seats.len() as u64) / ranks;
+    // With less disk, a job that has no budget may take more memory.
+    loop {
+        let left = all.saturating_sub(job.plan.total_bytes) / ranks;
+        if capped.options.disk_bytes.unwrap_or(u64::MAX).min(pooled) <= left {
+            return Ok(job);
+        }
+        capped.options.disk_bytes = Some(left);
+        job = plan(&capped)?;
+    }
+}
+
+fn on_some(room: &Room, summary: &Summary, speeds: &[f64], may_drift: bool) -> Result<PlannedJob> {
+    let machines = machines(room, speeds, may_drift);
     if let Some(job) = blocks_without_stragglers(summary, room, &machines) {
         return Ok(job);
     }
-    let within = |room: &Room| planned(summary, &room.options, &room.seats, &machines);
-    let job = within(room).or_else(|error| match &error {
+    planned(summary, &room.options, &room.seats, &machines).or_else(|error| match &error {
         Error::Job(Refused(refusal)) if refusal.of_machines => {
             blocks_without_the_smallest(summary, room, &machines).ok_or(error)
         }
         _ => Err(error),
-    });
-    job.map_err(|error| match error {
-        Error::Job(Refused(refusal)) if within(&room.clone().with_free_disk(u64::MAX)).is_ok() => {
-            match room.options.free_disk_bytes.map(|free| ebbtide_contract::disk_room(free, true)) {
-                Some(0) => {
-                    Error::Full("make room for the job's snapshots, or give it more memory".into())
-                }
-                _ => Error::Refused(format!(
-                    "the disks have too little room for the job's snapshots, so {refusal}"
-                )),
-            }
-        }
-        other => other,
     })
 }
 
@@ -70,7 +108,7 @@ pub(super) fn deal_evenly(room: &Room, job: &PlannedJob) -> Result<Vec<Vec<u32>>
     Ok(job.graph.deal(&Vec::from_iter(room.seats.iter().map(share)))?)
 }
 
-fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout, may_drift: bool) -> Machines {
+fn machines(Room { seats, layout, disks, .. }: &Room, speeds: &[f64], may_drift: bool) -> Machines {
     let slowest = speeds.iter().copied().fold(f64::INFINITY, f64::min);
     let are_alike = speeds.iter().all(|&speed| speed < ALIKE * slowest);
     let share = |(seat, &speed): (&Capacity, &f64)| MachineShare {
@@ -79,7 +117,8 @@ fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout, may_drift: bool
         speed: if are_alike { 1.0 } else { speed },
     };
     let shares = seats.iter().zip(speeds).map(share).collect();
-    Machines { shares, ranks_per_block: layout.ranks_per_process, may_drift }
+    let free_disks = disks.iter().map(|disk| disk.free_bytes).collect();
+    Machines { shares, ranks_per_block: layout.ranks_per_process, may_drift, free_disks }
 }
 
 fn planned(
@@ -153,7 +192,8 @@ fn blocks_on_some(
         return None;
     }
     let shares = kept.iter().map(|&seat| all.shares[seat]).collect();
-    let job = summary.plan(options, &Machines { shares, ..*all }).ok();
+    let free_disks = kept.iter().filter_map(|&seat| all.free_disks.get(seat).copied()).collect();
+    let job = summary.plan(options, &Machines { shares, free_disks, ..*all }).ok();
     let mut job = job.filter(|job| job.plan.block.is_some())?;
     job.plan.result.keep_within(seats[0].memory_bytes).ok()?;
     job.block_seats.iter_mut().for_each(|seat| seat.machine = kept[seat.machine]);

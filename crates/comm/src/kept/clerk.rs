@@ -26,7 +26,10 @@ impl Clerk {
     pub fn new(keeping: &Keeping) -> Self {
         let identity = postcard::to_stdvec(&(keeping.identity, &keeping.steps, &keeping.ranks));
         let identity = blake3::hash(&identity.expect("memory can be written")).into();
-        let log = keeping.volume.clone().map(|on| Log::open(on, identity, keeping.disk_bytes));
+        let log = keeping
+            .volume
+            .clone()
+            .map(|on| Log::open(on, identity, keeping.disk_bytes, keeping.shelf_bytes));
         Self { log, block: None, repeats: None, expected: VecDeque::new(), next: 0 }
     }
 

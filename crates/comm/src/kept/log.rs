@@ -62,9 +62,15 @@ impl Log {
     }
 
     /// Whatever the volume holds under another identity or version is dropped.
-    pub fn open(volume: Arc<dyn Volume>, identity: [u8; 32], most_bytes: Option<u64>) -> Self {
+    pub fn open(
+        volume: Arc<dyn Volume>,
+        identity: [u8; 32],
+        most_bytes: Option<u64>,
+        shelf_bytes: u64,
+    ) -> Self {
         let tail = |end: u64| Tail {
-            allotment: Allotment::new(volume.clone(), most_bytes, end - HEAD_BYTES as u64),
+            allotment: Allotment::new(volume.clone(), most_bytes, end - HEAD_BYTES as u64)
+                .beside(shelf_bytes),
             end: end.into(),
         };
         let sealed = read_contents(&tail(HEAD_BYTES as u64), identity).unwrap_or_else(|| {

@@ -49,6 +49,8 @@ pub struct Keeping {
     pub volume: Option<Arc<dyn Volume>>,
     /// With `None`, half of what the disk has free.
     pub disk_bytes: Option<u64>,
+    /// What snapshots take of that, or of the room that a job has by default.
+    pub shelf_bytes: u64,
     /// Of the ranks' programs. What the volume holds under the same is used again.
     pub identity: [u8; 32],
 }

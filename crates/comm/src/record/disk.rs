@@ -1,7 +1,7 @@
 //! Where the older parts of long records go, and the messages that find no room in memory.
 
 use crate::lock;
-use std::fs::File;
+use ebbtide_contract::PacedFile;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -26,7 +26,7 @@ pub trait Disk: Send + Sync {
 #[derive(Debug)]
 pub struct FileDisk {
     dir: PathBuf,
-    file: OnceLock<File>,
+    file: OnceLock<PacedFile>,
     end: Mutex<u64>,
 }
 
@@ -40,10 +40,11 @@ impl FileDisk {
         *lock(&self.end)
     }
 
-    fn file(&self) -> io::Result<&File> {
+    fn file(&self) -> io::Result<&PacedFile> {
         match self.file.get() {
             Some(file) => Ok(file),
-            None => tempfile::tempfile_in(&self.dir).map(|file| self.file.get_or_init(|| file)),
+            None => tempfile::tempfile_in(&self.dir)
+                .map(|file| self.file.get_or_init(|| PacedFile::new(file))),
         }
     }
 }
@@ -59,14 +60,14 @@ impl Disk for FileDisk {
     }
 
     fn replace(&self, offset: u64, bytes: &[u8]) -> io::Result<u64> {
-        self.file()?.write_all_at(bytes, offset).map(|()| offset)
+        self.file()?.write_at(offset, bytes).map(|()| offset)
     }
 
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        self.file()?.read_exact_at(bytes, offset)
+        self.file()?.file().read_exact_at(bytes, offset)
     }
 
     fn free_bytes(&self) -> u64 {
-        self.file().map_or(0, crate::Volume::free_bytes)
+        self.file().map_or(0, |it| crate::Volume::free_bytes(&**it.file()))
     }
 }

@@ -29,8 +29,7 @@ impl Lead {
     fn room_in(&self, shares: &[Capacity]) -> Room {
         let Allocation { spec, resume, .. } = &self.allocation;
         let room = Room::new(&spec.options, &spec.layout, spec.ranks, shares);
-        // A job that is under way is not refused because the disks have filled since.
-        if resume.is_empty() { room } else { room.with_free_disk(u64::MAX) }
+        Room { is_under_way: !resume.is_empty(), ..room }
     }
 
     fn has_as_much_as(&self, machines: &[Capacity]) -> bool {

@@ -2,7 +2,7 @@
 
 use super::Room;
 use crate::{Capacity, Error, Layout, Memory, Result};
-use ebbtide_contract::{Options, Size};
+use ebbtide_contract::{DiskSpace, Options, Size};
 
 /// Compiling comes before any plan, so this goes by the size of the stored program alone.
 pub fn check_room_to_compile(program_bytes: u64, machine_bytes: u64) -> Result<()> {
@@ -34,7 +34,8 @@ impl Room {
         let all = options.machine_bytes.unwrap_or(u64::MAX).min(own_bytes * u64::from(ranks));
         let options =
             Options { machine_bytes: Some(all), networked: shares.len() > 1, ..options.clone() };
-        Self { options, layout: layout.clone(), seats: shares.iter().map(for_ranks).collect() }
+        let seats = shares.iter().map(for_ranks).collect();
+        Self { options, layout: layout.clone(), seats, disks: Vec::new(), is_under_way: false }
     }
 
     pub fn with_free_disk(mut self, bytes: u64) -> Self {
@@ -42,12 +43,24 @@ impl Room {
         self
     }
 
-    /// Unless the room on the disks is known, each machine is taken to have so much free. What must be
-    /// left of a disk is left of each, though the plan sees them as one.
+    /// Unless the disks are known, each is taken to have so much free.
     pub fn with_disks_like(mut self, free_bytes: u64) -> Self {
-        let others = self.seats.len().saturating_sub(1) as u64;
-        let of_others = ebbtide_contract::disk_room(free_bytes, true).saturating_mul(others);
-        self.options.free_disk_bytes.get_or_insert(free_bytes.saturating_add(of_others));
+        self.disks.resize(self.seats.len(), DiskSpace { free_bytes, is_in_memory: false });
+        self
+    }
+
+    /// The first machine's disk has just been measured, with what the job holds there counted as free.
+    /// The others were `heard` of seconds ago, when they held as much, and perhaps another job's files.
+    pub fn with_disks(mut self, first: DiskSpace, heard: &[DiskSpace]) -> Self {
+        let freed = heard.first().map_or(0, |it| first.free_bytes.saturating_sub(it.free_bytes));
+        let disk = |seat: usize| match heard.get(seat).filter(|it| seat > 0 && it.free_bytes > 0) {
+            Some(&disk @ DiskSpace { free_bytes, .. }) => {
+                let hoped = free_bytes.saturating_add(freed).min(first.free_bytes);
+                DiskSpace { free_bytes: free_bytes.max(hoped), ..disk }
+            }
+            None => first,
+        };
+        self.disks = (0..self.seats.len()).map(disk).collect();
         self
     }
 }

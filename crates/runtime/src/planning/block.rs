@@ -78,6 +78,7 @@ impl Summary {
         pooled: &Options,
         ranks: u32,
         divided @ Divided { seats, division, field_shares, .. }: &Divided,
+        disk_rooms: &[u64],
     ) -> Result<PlannedJob, Error> {
         let disk_bytes = pooled.disk_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
         let pooled = Options { disk_bytes, networked: false, ..pooled.clone() };
@@ -107,7 +108,7 @@ impl Summary {
             let own = own.with_more(2.0 * share * moving_bytes);
             if thrift == Thrift::None { own.with_queue(period) } else { own }
         };
-        let (disk, mut behind) = divided.disks(&pooled);
+        let (disk, mut behind) = divided.disks(&pooled, disk_rooms);
         // A step that waits for a sum would wait again inside the adjoint.
         if self.sums_lag && pooled.max_recompute >= HALVED_REPEATS {
             let [whole, numbers] = [field_shares.iter().sum(), 0.0].map(|share| {
@@ -212,19 +213,23 @@ impl Summary {
 
 impl Divided {
     /// What the machines' disks offer, and what they do for blocks that queue their work.
-    fn disks(&self, pooled: &Options) -> (DiskLimits, Behind) {
+    fn disks(&self, pooled: &Options, rooms: &[u64]) -> (DiskLimits, Behind) {
         let first = self.seats.iter().filter(|seat| seat.machine == self.seats[0].machine);
-        let all = pooled.machine_bytes.unwrap_or(0);
-        let free = all.saturating_sub(pooled.rank_bytes.unwrap_or(all / 2));
+        let (mut parts, all) = (vec![0.0; rooms.len()], self.field_shares.iter().sum::<f64>());
+        for (seat, share) in self.seats.iter().zip(&self.field_shares) {
+            parts[seat.machine] += share / all;
+        }
+        let machines = parts.iter().filter(|&&part| part > 0.0).count() as u64;
         let periods = self.division.as_ref().filter(|_| self.is_networked()).map(Division::periods);
         let behind = Behind {
             copy_cost: cost::FRESH_BYTE + 2.0 * cost::COPIED_BYTE,
             filled: self.filled,
-            cached_bytes: (free as f64 * cost::UNWRITTEN_SHARE) as u64,
+            cached_bytes: machines * ebbtide_contract::MOST_WAITING_BYTES,
             reversed_steps: periods.map(|[_, period]| (period * SWEEP_STEPS[1]) as u64),
             hollow_states: 0,
         };
-        (disk_limits(pooled, first.map(|seat| seat.threads).sum()), behind)
+        let rooms = rooms.iter().copied().zip(parts);
+        (disk_limits(pooled, rooms, first.map(|seat| seat.threads).sum()), behind)
     }
 }
 

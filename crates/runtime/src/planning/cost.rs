@@ -26,8 +26,6 @@ pub const FRESH_BYTE: f64 = 1.5;
 pub const DISK_BYTE: f64 = 5.0;
 /// Copying a byte into the system's cache or out of it, with its checksum.
 pub const COPIED_BYTE: f64 = 0.25;
-/// The part of the free memory that Linux lets wait for the disk, before it holds writers back.
-pub const UNWRITTEN_SHARE: f64 = 0.15;
 pub const CORES_A_DISK: usize = 32;
 /// A disk level that would save less than this is not worth the risk of a slow disk.
 pub const DISK_LEVEL: f64 = 2e8;

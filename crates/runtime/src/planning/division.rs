@@ -31,13 +31,22 @@ pub struct Machines {
     pub ranks_per_block: Option<usize>,
     /// Whether their speeds may drift apart, so that blocks need room to slide their cuts.
     pub may_drift: bool,
+    /// What the disk of each has free. One that is not listed is like that of the temporary folder.
+    pub free_disks: Vec<u64>,
 }
 
 impl Machines {
     /// So many like machines, whose memory only the job's options limit.
     pub fn alike(count: usize, cores: usize) -> Self {
         let shares = vec![MachineShare { cores, bytes: u64::MAX, speed: 1.0 }; count];
-        Self { shares, ranks_per_block: None, may_drift: false }
+        Self { shares, ranks_per_block: None, may_drift: false, free_disks: Vec::new() }
+    }
+
+    /// The room on a machine's disk for a job's snapshots and its log together.
+    pub fn disk_room(&self, machine: usize, options: &Options) -> u64 {
+        let free = options.free_disk_bytes.or(self.free_disks.get(machine).copied());
+        let free = free.unwrap_or_else(|| super::free_disk(&std::env::temp_dir()));
+        ebbtide_contract::disk_room(free, options.disk_bytes.is_some())
     }
 
     pub fn this_one() -> Self {
@@ -148,23 +157,26 @@ impl Summary {
         &self,
         options: &Options,
         ranks: u32,
-        Machines { shares, ranks_per_block, may_drift }: &Machines,
+        all @ Machines { shares, ranks_per_block, may_drift, .. }: &Machines,
     ) -> Result<PlannedJob, Error> {
         // The interpreter has only whole arrays.
         let most = self.sizes.frame.as_ref().map_or(1, |_| ranks as usize);
         let blocks = ranks_per_block.map(|each| most.div_ceil(each));
         let cells = self.sizes.frame.as_ref().map_or(0, |frame| frame.cells());
         let most_threads = most.max(cells / COLUMNS_A_THREAD.get());
+        let disks = Vec::from_iter((0..shares.len()).map(|at| all.disk_room(at, options)));
         let within = |options: &Options, machines: &[MachineShare]| {
             let by = |rooms: &[MachineShare], weight: fn(&MachineShare) -> f64| {
                 let seats = seats(rooms, weight, blocks, most_threads);
                 let weights = Vec::from_iter(seats.iter().map(|seat| seat.weight));
                 let is_roomy = |job: &PlannedJob| job.plan.block.is_some_and(|it| !it.is_eager());
                 let plan = |divided: Divided| {
-                    let fixed = self.plan_within(options, ranks, &divided, machines)?;
+                    let fixed = self.plan_within(options, ranks, &divided, machines, &disks)?;
                     let plan = |options: &_, growth| {
                         let sliding = self.with_leeway(&divided, &weights, growth)?;
-                        self.plan_within(options, ranks, &sliding, machines).ok().filter(is_roomy)
+                        self.plan_within(options, ranks, &sliding, machines, &disks)
+                            .ok()
+                            .filter(is_roomy)
                     };
                     let slides = *may_drift && divided.is_networked();
                     Ok(slides
@@ -241,6 +253,7 @@ impl Summary {
         ranks: u32,
         divided: &Divided,
         machines: &[MachineShare],
+        disk_rooms: &[u64],
     ) -> Result<PlannedJob, Error> {
         let budget = options.rank_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
         let all = machines.iter().fold(0, |all, machine| machine.bytes.saturating_add(all));
@@ -252,7 +265,7 @@ impl Summary {
             let rank_bytes = budget.map(|bytes| less(bytes, margins[0]));
             let machine_bytes = Some(less(all, margins[1]));
             let pooled = Options { rank_bytes, machine_bytes, ..options.clone() };
-            let mut job = match self.plan_divided(&pooled, ranks, divided) {
+            let mut job = match self.plan_divided(&pooled, ranks, divided, disk_rooms) {
                 Err(Error::Refused(refusal)) => {
                     let (given_bytes, margin, among) = match refusal.of_machines {
                         true => (all, margins[1], 1),

@@ -27,7 +27,7 @@ pub use block::BlockPlan;
 pub use compiled::{CompiledJob, Summary};
 pub use division::{BlockSeat, Machines};
 pub use ebbtide_contract::{
-    Anchors, Corrections, Crew, Forecast, Goal, Options, free_disk, spare_memory,
+    Anchors, Corrections, Crew, DiskSpace, Forecast, Goal, Options, free_disk, spare_memory,
 };
 pub use forecast::forecast;
 pub use graph::{Graph, Load};
@@ -159,8 +159,14 @@ impl Summary {
     /// it may use them all, as far as one machine has the room.
     fn plan_ranks(&self, options: &Options, machines: &Machines) -> Result<PlannedJob, Error> {
         let windows = Windows::narrow(&self.accounts);
+        // Whole ranks will be dealt out by the machines' power.
+        let (ranks, all) =
+            (self.members.len(), machines.shares.iter().map(crate::MachineShare::power));
+        let (power, count) = (all.clone().sum::<f64>(), ranks as f64);
+        let parts = all.map(|own| (count * own / power).ceil() / count).take(ranks);
+        let rooms = (0..).map(|machine| machines.disk_room(machine, options));
+        let disk = disk_limits(options, rooms.zip(parts), ranks);
         let plan = |options: &_, pool| {
-            let disk = disk_limits(options, self.members.len());
             let disk = |windows| DiskLimits { least_period: shelving_period(windows), ..disk };
             self.plan_pieces(options, pool, windows, &self.accounts, &disk)
         };
@@ -301,13 +307,18 @@ fn shelving_period(windows: Windows) -> u64 {
     u64::from(windows.first) + 2
 }
 
-/// For so many `cores` that would wait for one disk.
-fn disk_limits(options: &Options, cores: usize) -> DiskLimits {
-    let free = options.free_disk_bytes.unwrap_or_else(|| free_disk(&std::env::temp_dir()));
+/// Each disk has a room, and takes a part of all the snapshots. So many `cores` would wait for one.
+fn disk_limits(
+    options: &Options,
+    disks: impl Iterator<Item = (u64, f64)>,
+    cores: usize,
+) -> DiskLimits {
+    let wholes =
+        disks.filter(|&(_, part)| part > 0.0).map(|(room, part)| (room as f64 / part) as u64);
     let cores = cores.min(cost::CORES_A_DISK) as f64;
     DiskLimits {
         rank_bytes: options.disk_bytes.unwrap_or(u64::MAX),
-        machine_bytes: ebbtide_contract::disk_room(free, options.disk_bytes.is_some()),
+        machine_bytes: wholes.min().unwrap_or(0),
         least_period: 1,
         behind: None,
         byte_cost: cores * cost::DISK_BYTE,

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 pub fn machines(speeds: &[f64]) -> Machines {
     let share = |&speed| MachineShare { cores: 2, bytes: u64::MAX, speed };
-    Machines { shares: speeds.iter().map(share).collect(), ranks_per_block: None, may_drift: false }
+    Machines { shares: speeds.iter().map(share).collect(), ..Machines::alike(0, 0) }
 }
 
 impl Case {
@@ -242,6 +242,11 @@ fn blocks_repeat_steps_from_kept_halos_whatever_becomes_of_their_disks() {
     };
     let [all, some, none] = [u64::MAX, 400_000, 0].map(|room| offline(&job, room));
     assert!(all > 300 && all > some && some > 0 && none == 0, "{all}, {some}, {none}");
+    let slow = volumes();
+    slow[1].slow_beyond.store(400_000, Relaxed);
+    let outcome = case.run_in_turns(&job, &on(&slow), None, |_| {}).unwrap();
+    assert_eq!(outcome.checksum(), expected.checksum());
+    assert!((1..all).contains(&outcome.statistics.offline_steps), "a slow disk gets no more");
     let shortest = job.plan.division.clone().unwrap();
     for period in [3, 2] {
         job.plan.division = Some(shortest.clone().with_period(period));

@@ -5,13 +5,8 @@ use ebbtide_comm::{Allotment, Disk, Extent, Index, Volume};
 use parking_lot::{Mutex, MutexGuard};
 use std::io::{self, ErrorKind::StorageFull};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 use twox_hash::XxHash3_64;
 
-/// A slower disk costs more than fetching the halos again, though it is written behind the work.
-const LEAST_BYTES_PER_S: f64 = 100e6;
-/// So that one slow write is not taken for a slow disk.
-const GRACE: Duration = Duration::from_secs(2);
 /// The volume begins with a checksum, and the places that a later epoch starts from.
 const HEAD_BYTES: u64 = 64;
 /// Notes and samples follow, as far as they fit in this part of the snapshots' room. An heir needs them
@@ -35,21 +30,15 @@ pub struct KeptHalos {
 struct Written {
     notes_end: u64,
     end: u64,
-    /// How long the disk has taken.
-    spent: Duration,
     /// It then takes no more halos, so that no notes pile up in memory.
     has_failed: bool,
 }
 
 impl Written {
-    fn is_quick(&self) -> bool {
-        self.spent <= GRACE + Duration::from_secs_f64(self.end as f64 / LEAST_BYTES_PER_S)
-    }
-
     fn append(&mut self, allotment: Option<&Allotment>, bytes: &[u8]) -> io::Result<u64> {
-        let (now, offset) = (Instant::now(), self.end);
+        let offset = self.end;
         allotment.ok_or(StorageFull)?.write(offset, bytes)?;
-        (self.end, self.spent) = (offset + bytes.len() as u64, self.spent + now.elapsed());
+        self.end += bytes.len() as u64;
         Ok(offset)
     }
 }
@@ -59,7 +48,7 @@ pub struct Reserve<'a>(&'a KeptHalos);
 
 impl KeptHalos {
     /// It goes on after the root, if the volume has one. `held_bytes` are what earlier epochs have left, and
-    /// `shelf_bytes` the room of the block's snapshots.
+    /// `shelf_bytes` the room of the block's snapshots, which `most_bytes` includes.
     pub fn new(
         volume: Option<Arc<dyn Volume>>,
         most_bytes: Option<u64>,
@@ -67,7 +56,9 @@ impl KeptHalos {
         identity: u64,
     ) -> Self {
         let allotment = volume.clone().map(|it| Allotment::new(it, most_bytes, held_bytes));
-        let reserve = volume.map(|it| Allotment::for_snapshots(it, most_bytes, held_bytes));
+        let allotment = allotment.map(|it| it.beside(shelf_bytes));
+        let reserve = volume
+            .map(|it| Allotment::for_snapshots(it, most_bytes, held_bytes).beside(shelf_bytes));
         // A copy is packed, and has no halo and no room for cuts to slide.
         let reserved_bytes =
             shelf_bytes.min(allotment.as_ref().map_or(0, Allotment::most_bytes)) / 4;
@@ -128,7 +119,8 @@ impl KeptHalos {
     /// spare every job time, and they leave the last of it to the root.
     pub fn takes_copies(&self, bytes: u64) -> bool {
         let (most, written) = (self.most_bytes(), self.written.lock());
-        bytes <= most / 4 && written.end <= most - self.reserved_bytes / 8 && written.is_quick()
+        let keeps_up = self.allotment.as_ref().is_some_and(|it| it.volume.keeps_up());
+        bytes <= most / 4 && written.end <= most - self.reserved_bytes / 8 && keeps_up
     }
 
     fn most_bytes(&self) -> u64 {
@@ -142,7 +134,7 @@ impl KeptHalos {
     fn append_to(&self, is_note: bool, bytes: &[u8]) -> io::Result<u64> {
         let (written, len) = (&mut *self.written.lock(), bytes.len() as u64);
         let fits = written.end + len <= self.most_bytes() - self.reserved_bytes;
-        let is_open = fits && written.is_quick() && !written.has_failed;
+        let is_open = fits && !written.has_failed;
         let (allotment, at) = (self.allotment.as_ref().filter(|_| is_open), written.notes_end);
         let offset = match allotment.filter(|_| is_note && at + len <= self.front) {
             Some(allotment) => {
