@@ -71,9 +71,12 @@ Each test is supposed true in all cells, and then false, and zeros and ones are 
 selections and arithmetic. One test is taken at a time. Taking several together would ask the word of
 an upwind scheme, whose `where(u > 0, u, 0)` and `where(u < 0, u, 0)` can both be zero.
 
-A bisection may also add or subtract a step, and so never rest. Its number has no derivative, though a
-test of it and of `wrt` moves it, and that is asked about too. If its bounds depend on `wrt`, it has
-one, and is not noticed.
+A bisection may also add or subtract a step, and so never rest. A turn then takes in `wrt` only
+through a test of the state, and that is asked about too.
+
+The first rule followed a number only while it was exactly the old one. An independent test lost the
+slope again with a floor, a clipped step, a logarithm or a mask after the skip. So a number now also
+counts as skipped if all its slopes come from its own old value, where they otherwise would not.
 
 | Spared | Why |
 |---|---|

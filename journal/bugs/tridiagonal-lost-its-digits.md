@@ -6,10 +6,14 @@
 
 **Cause.** The solve does not pivot, and nothing looked at its pivots.
 
-**Fix.** Elimination is as accurate as its factors are small, and they grow only through `c = upper / pivot`. A column in which that reaches 2^20 is NaN throughout, and the job fails with the line and the cause. The transposed solve has the same pivots and the same products, so it needs no test.
+**Fix.** Elimination is as accurate as its pivots are small beside their rows. A column with a pivot of 2^20 times its row's diagonal and lower band is NaN throughout, and the job fails with the line and the cause. The transposed solve has the same pivots, so it needs no test.
+
+**A wrong guess.** The first guard tested only `upper / pivot`, in two operations. An independent test of the fix showed that this is also large in mixing of contents beside a layer of 1e-7, which needs no pivots. The row's test passes every matrix that is dominant by rows or by columns.
 
 **Options.** A `check` of dominance would refuse the many waves that need no pivots, and would fail cells on land and in halos, where a NaN is masked as any other. A check of the residual costs a product, and says nothing of the transpose. Pivoting would leave the vector lanes.
 
 **Tests.** `python/tests/test_pivots.py`. The random kernels hold the guard to the interpreter's bits.
 
-**Cost.** A multiplication and a multiply-add for each cell of a matrix, beside the wait for its division. A matrix whose *columns* differ in scale by a million may be refused though it needs no pivots. Its rows may differ by any factor.
+**Cost.** Six operations for each cell of a matrix, beside the wait for its division.
+
+**Left open.** The signal is a NaN, so `where(x > 0, x, 0)` turns it into a zero, as it would any other.

@@ -119,6 +119,12 @@ TESTING = {
     "by a branch": skipping(lambda done, h, change: eb.when(done, lambda: h, lambda: h + change)),
     "by a change of zero": skipping(lambda done, h, change: h + np.where(done, 0, change)),
     "by a factor": skipping(lambda done, h, change: h - (1 - done * 1.0) * -change),
+    "under a floor": skipping(lambda done, h, change: np.maximum(np.where(done, h, h + change), 0.1)),
+    "in the logarithm": skipping(lambda done, h, change: h * np.exp(np.where(done, 0, change / h))),
+    "under a mask": skipping(lambda done, h, change: np.where(h > 0, h + ~done * change, 1.0)),
+    "in an inner loop": skipping(
+        lambda done, h, change: eb.for_loop(lambda x, _: np.where(done, x, x + change / 2), h, 2)
+    ),
     "by a flag in the state": with_a_flag,
     "a norm": until(by_a_norm),
     "a sign": until(lambda comm, r: comm.sum(r) > 5e-10),
@@ -158,6 +164,22 @@ def by_signs(comm, k, **word):
     return eb.for_loop(halve, (4.4 * eb.ones(k.shape), 2.2), 60, **word)[0]
 
 
+def by_half_steps(comm, k, scale=1.0, **word):
+    """The state and `k` meet only in the test."""
+
+    def halve(state, _):
+        return state[0] + np.where(1 / state[0] > k, state[1], -state[1]), state[1] / 2
+
+    first = 4.4 * scale * eb.ones(k.shape)
+    return eb.for_loop(halve, (first, first / 2), 60, **word)[0]
+
+
+def test_so_does_a_bisection_whose_bounds_have_slopes(products):
+    for product in products(model_of(lambda comm, k: by_half_steps(comm, k, 2 * k))):
+        with pytest.raises(eb.InputError, match=ASKED):
+            product()
+
+
 def with_a_history(comm, k, **word):
     """Its turns name their rows, so the compiler writes them out."""
 
@@ -170,7 +192,7 @@ def with_a_history(comm, k, **word):
     return h + 0 * eb.stop_gradient(history[2])
 
 
-@pytest.mark.parametrize("solver", [bisected, by_signs, with_a_history])
+@pytest.mark.parametrize("solver", [bisected, by_signs, by_half_steps, with_a_history])
 def test_so_does_one_whose_turns_have_no_slope(products, solver):
     for product in products(model_of(solver)):
         with pytest.raises(eb.InputError, match=ASKED):
@@ -261,7 +283,7 @@ def masked_in_each_step(comm, k):
 WORDLESS = {
     "an upwind choice": (substeps(lambda k, h, n: h + np.where(h > 0, k, 2 * k)), 3),
     "a floor": (substeps(lambda k, h, n: np.maximum(h + k, 0)), 3),
-    "a running maximum": (substeps(lambda k, h, n: np.where(h > (x := k * n * 3), h, x)), 3),
+    "a running maximum": (substeps(lambda k, h, n: np.where(h > k * n * 3, h, k * n * 3)), 3),
     "a test of the turn": (substeps(lambda k, h, n: np.where(n > 0, h + k, h)), 2),
     "a mask that is made before the loop": (masked_in_each_step, 5),
     "a time loop": (lambda comm, k: eb.time_loop(lambda h, n: np.where(h > 0, h + k, h), k, 2), 3),

@@ -33,13 +33,18 @@ def test_one_that_needs_pivoting_fails(gradient, k2, interpret):
         gradient(wave, {"k2": k2, "force": FORCE}, wrt="force", ranks=1, interpret=interpret)
 
 
-def test_a_layer_may_vanish(gradient):
-    thickness = np.array([1.0, 1e-12, 1.0])
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("is_of_contents", [False, True])
+def test_a_layer_may_vanish(gradient, is_of_contents, interpret):
+    """Concentrations scale the matrix's rows, and contents its columns. Mixing keeps the content."""
+    thickness = np.array([1.0, 1e-9, 1.0])
+    above, below = np.array([0, 1, 1]) / thickness, np.array([1, 1, 0]) / thickness
+    bands = (np.roll(below, 1), np.roll(above, -1)) if is_of_contents else (above, below)
+    weights = np.ones(3) if is_of_contents else thickness
 
     def mixing(comm, inputs):
-        above, below = np.array([0, 1, 1]) / thickness, np.array([1, 1, 0]) / thickness
-        mixed = eb.tridiagonal(-above, 1 + above + below, -below, inputs["c"][...])
-        eb.add_misfit(mixed * thickness)
+        mixed = eb.tridiagonal(-bands[0], 1 + above + below, -bands[1], inputs["c"][...])
+        eb.add_misfit(mixed * weights)
 
-    found = gradient(mixing, {"c": np.ones(3)}, wrt="c", ranks=1, interpret=True)
-    np.testing.assert_allclose(found.gradient["c"], thickness, rtol=1e-9)
+    found = gradient(mixing, {"c": np.ones(3)}, wrt="c", ranks=1, interpret=interpret)
+    np.testing.assert_allclose(found.gradient["c"], weights, rtol=1e-9)

@@ -185,13 +185,27 @@ WET = np.array([0.0, 1])
         (lambda h: np.sqrt(9 * h).max(), 3 / 4),
         (lambda h: (1 - np.sqrt(h)).min(), -1 / 4),
         (lambda h: WET * np.sqrt(h), 1 / 4),
-        (lambda h: np.sin(np.sqrt(h)) * (h > 0), np.cos(2) / 4),
     ],
 )
 def test_a_root_that_cannot_matter_fails_no_gradient(linearize, level, slope, interpret):
     lin = linearize(of(level), np.array([0.0, 4]), interpret=interpret)
     np.testing.assert_allclose(slopes(lin), [0, slope])
     assert lin.jvp({"x": 1})["misfit"] == pytest.approx(slope)
+
+
+def test_a_branch_that_is_not_taken_keeps_its_root(linearize):
+    def level(h):
+        def step(x, n):
+            return x + eb.when(n > 9, lambda: np.sqrt(h), lambda: h)
+
+        return eb.time_loop(step, h, 2)
+
+    np.testing.assert_allclose(slopes(linearize(of(level), np.array([0.0, 4]))), 3)
+
+
+def test_a_mask_may_be_a_test_that_is_clear_of_its_tie(linearize):
+    lin = linearize(of(lambda h: (h > 0.01) * np.sqrt(h)), np.array([0.0, 4]))
+    np.testing.assert_allclose(slopes(lin), [0, 1 / 4])
 
 
 def test_a_mask_may_be_one_of_several_factors(linearize):
@@ -207,6 +221,8 @@ def test_a_mask_may_be_one_of_several_factors(linearize):
         lambda h: np.maximum(np.sqrt(h), 0.3) + np.sin(np.sqrt(h)) ** 2,
         lambda h: np.sin(np.sqrt(h)) * np.tanh(np.sqrt(h)) * (1 + WET),
         lambda h: (1 - WET) * np.sqrt(h),
+        lambda h: ((h != 0) * np.cbrt(h)) ** 3,
+        lambda h: (np.sign(h) * abs(np.cbrt(h))) ** 3,
     ],
 )
 def test_one_that_ties_or_meets_a_moving_zero_fails_it(linearize, level):
@@ -251,6 +267,7 @@ FAR = {
         carried(np.sqrt(h) * carried(1 + np.sqrt(h))) ** 2
     ),
     "added to a zero": lambda comm, h: carried((h + np.sqrt(h)) * (1 + np.sqrt(h))) ** 2,
+    "times a mask": lambda comm, h: (h > 0) * np.sqrt(h),
     "a weir's total": lambda comm, h: eb.time_loop(lambda v, n: v + np.sqrt(h), 0 * h, 3) ** 2,
     "a sum over ranks": lambda comm, h: comm.sum(np.sqrt(h)) ** 2,
     "two roots": lambda comm, h: carried(np.sqrt(h)) * carried(np.sqrt(2 * h)),

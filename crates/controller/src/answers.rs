@@ -277,6 +277,7 @@ impl Controller {
                 let machine = |member: &Member| Machine {
                     drain: drain(member),
                     backlog: soft_state.backlog(member),
+                    disk: soft_state.disk_of(member.boot),
                     address: member.address.clone(),
                     zone: member.zone.clone(),
                     capacity: member.capacity,

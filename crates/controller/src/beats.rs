@@ -9,6 +9,7 @@ use super::schedule::SoftState;
 use super::voters::GroupState;
 use super::{Bulletin, Controller, MoveReason, Raft, upgrades};
 use ebbtide_contract::Progress;
+use ebbtide_contract::DiskSpace;
 use ebbtide_protocol::timeouts::ROSTER_CALM;
 use ebbtide_protocol::{JobId, Result, Spec, Spent, Stage};
 use ebbtide_store::{Backlog, Blob, Group};
@@ -87,6 +88,8 @@ pub struct Scratch {
     /// Whether it gives errors, or hangs.
     pub is_failing: bool,
     pub free_bytes: u64,
+    #[serde(default)]
+    pub is_in_memory: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,10 +190,21 @@ pub struct Allocation {
     pub blames: usize,
     /// The most that any machine's disk has free.
     pub disk_bytes: u64,
+    /// By seat, as last heard.
+    #[serde(default)]
+    pub disks: Vec<DiskSpace>,
     /// Whether it has gone on finding disks full for as long as a job waits.
     pub has_awaited_room: bool,
     /// What has interrupted it since it last gained ground.
     pub causes: Vec<Cause>,
+}
+
+impl SoftState {
+    /// One that has not been heard of has nothing free.
+    pub fn disk_of(&self, boot: Boot) -> DiskSpace {
+        let scratch = self.store_status.get(&boot).map(|it| it.scratch).unwrap_or_default();
+        DiskSpace { free_bytes: scratch.free_bytes, is_in_memory: scratch.is_in_memory }
+    }
 }
 
 impl Controller {
@@ -323,6 +337,7 @@ fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch, heard: &Soft
         // All the machines beyond one cut count once.
         blames: job.blames.len().min(job.epochs as usize - 1),
         disk_bytes: heard.roomiest_disk(ledger),
+        disks: epoch.seats.iter().map(|seat| heard.disk_of(seat.boot)).collect(),
         has_awaited_room: heard.disks.has_awaited_room(heard.detector.now, id),
         causes: job.setbacks.iter().map(|setback| setback.cause).collect(),
     }))

@@ -14,9 +14,9 @@ pub const NOBODY: i64 = -2;
 /// The length of a ticket, the integer array that identifies a message: the peer's rank, the step
 /// that sent it (counted over the whole run), its sequence number, and its count of elements.
 pub const TICKET_LEN: usize = 4;
-/// Times this, a number of 2^20 or more overflows. The factors of an [`Op::Tridiagonal`] are at most
-/// so many times as large as its matrix, and so are its errors of rounding and its transpose's.
-pub const PIVOT_GUARD: f64 = f64::from_bits((1023 + 1024 - 20) << 52);
+/// A pivot of an [`Op::Tridiagonal`] may be 2^20 times as large as its row, and so may its errors of
+/// rounding. This is the least square of that ratio's inverse.
+pub const PIVOT_GUARD: f64 = 1.0 / (1u64 << 40) as f64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -63,8 +63,9 @@ pub enum Op {
     /// `c = upper * p`, `d = (rhs - lower * d) * p`. Then down, from zero: `x = d - c * x`.
     /// Each of the three differences is a multiply-add, with one rounding.
     /// If `scaled`, the products in `d` and `x` are [`Binary::Scale`]s, so that a system whose
-    /// right side is zero gives zero whatever its coefficients. Otherwise the `p` in `d` is
-    /// `(c * PIVOT_GUARD) * 0 + p`, which makes a system that needs pivoting NaN throughout.
+    /// right side is zero gives zero whatever its coefficients. Otherwise a system that needs
+    /// pivoting is NaN throughout: the `p` in `d` is NaN if `(diagonal * p)^2 + (lower * p)^2`, with
+    /// the first square in a multiply-add, is less than [`PIVOT_GUARD`].
     Tridiagonal { axis: usize, scaled: bool },
     /// `(x) -> x`, with no derivative.
     StopGradient,

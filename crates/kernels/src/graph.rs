@@ -63,7 +63,7 @@ pub enum Kind {
         reverse: bool,
     },
     Tridiagonal {
-        /// The entry of the call's numbers that holds [`PIVOT_GUARD`], unless it is scaled.
+        /// The entry of the call's numbers that holds [`PIVOT_GUARD`], unless it is scaled. NaN follows it.
         guard: Option<usize>,
     },
 }
@@ -205,8 +205,11 @@ impl Graph {
                     Kind::Tridiagonal { guard } => guard,
                     _ => None,
                 });
-                numbers.extend(known.is_none().then_some(PIVOT_GUARD));
-                Kind::Tridiagonal { guard: known.or(Some(numbers.len() - 1)) }
+                let guard = known.unwrap_or_else(|| {
+                    numbers.extend([PIVOT_GUARD, f64::NAN]);
+                    numbers.len() - 2
+                });
+                Kind::Tridiagonal { guard: Some(guard) }
             }
             other @ (Op::Transpose { .. }
             | Op::Gather { .. }

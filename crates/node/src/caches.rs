@@ -10,6 +10,7 @@ use ebbtide_protocol::orders::{Lent, Portion, RunConfig};
 use ebbtide_protocol::timeouts::PAYLOADS_KEPT;
 use ebbtide_store::blocking;
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex};
 use twox_hash::XxHash3_64;
 
@@ -69,6 +70,16 @@ impl Caches {
         let paths = workers.map(lend).collect();
         tokio::spawn(async move { blocking(|| drop(older)) });
         paths
+    }
+
+    /// What a job's earlier epochs have left, which its next one will use or free.
+    pub fn held_bytes(&self, job: JobId) -> u64 {
+        let caches = self.0.lock().unwrap();
+        let files = caches.get(&job).into_iter().flat_map(|cache| cache.files.values());
+        let files = files.flat_map(|it| it.snapshots.iter().chain([&it.payloads]));
+        let paths = Vec::from_iter(files.map(|file| file.path()));
+        drop(caches);
+        blocking(|| paths.iter().flat_map(std::fs::metadata).map(|it| 512 * it.blocks()).sum())
     }
 
     async fn take_back(self, job: JobId, epoch: Stamp, ending: impl Future<Output = Ending>) {

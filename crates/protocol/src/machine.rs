@@ -41,6 +41,9 @@ pub struct Machine {
     pub builds: Vec<u32>,
     /// The one that new jobs get, which is the same for all machines.
     pub cluster_build: Option<u32>,
+    /// What it has for its workers' files.
+    #[serde(default)]
+    pub disk: ebbtide_contract::DiskSpace,
 }
 
 /// How far the operator has got in taking a machine out of use.

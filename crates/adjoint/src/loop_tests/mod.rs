@@ -7,13 +7,13 @@ mod skips;
 mod sources;
 
 use crate::Error;
-use ebbtide_ir::{Block, DType, Op, Slopes, Tables, Value};
+use ebbtide_ir::{Block, DType, Op, Slopes, Tables, Unary, Value};
 use rustc_hash::FxHashSet;
 use sources::{Node, Part, Sources};
 use std::cell::LazyCell;
 
 /// Refuses a loop with unstated slopes, if a test of state that moves with the inputs decides
-/// whether a number passes a turn unchanged, or is all that moves it. The loop's own test decides
+/// whether a number passes a turn unchanged, or is the only way in for the inputs. The loop's own test decides
 /// that for all its numbers. The state is the loop's, or through a message that of any rank's inner
 /// loop. It need not matter, since a residual may serve only the test.
 ///
@@ -53,10 +53,12 @@ pub fn check_loops(
         let behind = |values: &[Value]| {
             within.behind(values.iter().map(|&value| Node::Value(rank, value)).collect())
         };
-        let varying_behind = |value| {
-            let varying = |node| if let Node::Value(_, x) = node { Some(x) } else { None };
-            Vec::from_iter(behind(&[value]).into_iter().filter_map(varying).filter(|&x| varies(x)))
+        let values_behind = |value| {
+            let own = |node| if let Node::Value(_, x) = node { Some(x) } else { None };
+            Vec::from_iter(behind(&[value]).into_iter().filter_map(own))
         };
+        let mut signs = FxHashSet::default();
+        body.visit(&mut |inst| signs.extend((inst.op == Op::Unary(Unary::Sign)).then(|| inst.outs[0])));
 
         let stops = || {
             let tested = behind(&body.results[..1]);
@@ -69,20 +71,25 @@ pub fn check_loops(
             };
             has_state(&tested, rank, body, varies) || fixed.any(is_tested) || reaches_state(&tested)
         };
+        let turn = LazyCell::new(|| skips::Turn::new(body, (main, tables), &varies));
         let skips = || {
-            let found = skips::skips(body, main, tables).into_iter();
-            let tests = found.filter(|&(old, _)| matters(rank, old)).flat_map(|(_, tests)| tests);
+            let tests = numbers().flat_map(|(old, new)| turn.skips(old, new));
             let tested = behind(&Vec::from_iter(tests));
             // The bounds of a bisection have no derivative, and yet they move.
-            let moves = |&(old, _): &(Value, Value)| {
+            let moves = |(old, _)| {
                 tested.contains(&Node::Value(rank, old))
                     && is_real(old)
-                    && !varying_behind(old).is_empty()
+                    && values_behind(old).into_iter().any(varies)
             };
-            state().any(|it| moves(&it)) || reaches_state(&tested)
+            state().any(moves) || reaches_state(&tested)
         };
         let is_steered = |(old, _)| {
-            !varies(old) && behind(&varying_behind(old)).contains(&Node::Value(rank, old))
+            let sources = values_behind(old);
+            let is_test = |&x: &Value| !is_real(x) || signs.contains(&x);
+            let tests = Vec::from_iter(sources.iter().copied().filter(is_test));
+            (!varies(old) || !state().any(|(_, new)| turn.is_fed(new)))
+                && sources.iter().any(|&x| if varies(old) { turn.is_fed(x) } else { varies(x) })
+                && behind(&tests).contains(&Node::Value(rank, old))
         };
         if numbers().any(|(old, _)| varies(old)) && stops() || skips() || numbers().any(is_steered)
         {

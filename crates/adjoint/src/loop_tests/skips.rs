@@ -2,28 +2,32 @@
 //!
 //! Each test is supposed to hold in all cells, and then in none. What follows from that is traced
 //! through selections and through arithmetic with 0 and 1, so `where(done, x, x - step)` and
-//! `x - (1 - done) * step` are alike.
+//! `x - (1 - done) * step` are alike. A floor or a mask after that gives the number no slope either.
 
-use ebbtide_ir::{Binary::*, Block, DType, Inst, Op, Tables, Unary::*, Value};
+use ebbtide_ir::{Binary::*, Block, DType, Inst, Op, Slopes, Tables, Unary::*, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Fact {
     Zero,
     One,
-    /// The elements of a part of the state, as the turn found them.
-    Old(Value),
+    /// It has no derivative.
+    Fixed,
     /// A message's, as a halo is.
     Received,
-    #[default]
-    Unknown,
+    /// The elements of a part of the state, as the turn found them.
+    Old(Value),
+    /// Its slopes all come from the state: from this part of it, or with `None` from several.
+    Own(Option<Value>),
+    /// It has a slope from outside the loop.
+    Fed,
 }
 
 /// A test, and its outcome.
 type Outcome = (Value, bool);
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Facts {
     always: Fact,
     /// Those that differ from `always`.
@@ -36,47 +40,64 @@ impl Facts {
     }
 }
 
-/// Each part of a loop's state that some tests may leave unchanged, with those tests. `main` has the
-/// constants.
-pub fn skips(body: &Block, main: &Block, tables: &Tables) -> Vec<(Value, Vec<Value>)> {
-    let mut turn = Turn { tables, facts: FxHashMap::default(), compared: FxHashMap::default() };
-    main.visit(&mut |inst| match &inst.op {
-        Op::Const(numbers) if **numbers == [0.0] => turn.set(inst.outs[0], Fact::Zero),
-        Op::Const(numbers) if **numbers == [1.0] => turn.set(inst.outs[0], Fact::One),
-        _ => {}
-    });
-    for &old in &body.params[1..] {
-        match tables[old].dtype {
-            DType::Float => turn.set(old, Fact::Old(old)),
-            _ => turn.define(old, Facts::default()),
-        }
-    }
-    turn.block(body);
-    let skip = |(&old, new): (&Value, &Value)| {
-        let given = turn.facts.get(new)?.given.iter();
-        let tests = given.filter(|(_, fact)| **fact == Fact::Old(old)).map(|((test, _), _)| *test);
-        Some((old, Vec::from_iter(tests))).filter(|(_, tests)| !tests.is_empty())
-    };
-    body.params.iter().zip(&body.results).skip(1).filter_map(skip).collect()
-}
-
-struct Turn<'a> {
+pub struct Turn<'a> {
     tables: &'a Tables,
+    varies: &'a dyn Fn(Value) -> bool,
+    makers: FxHashMap<Value, &'a Inst>,
     facts: FxHashMap<Value, Facts>,
-    /// The two sides of each comparison of size.
-    compared: FxHashMap<Value, [Value; 2]>,
 }
 
-impl Turn<'_> {
-    fn set(&mut self, value: Value, always: Fact) {
-        self.facts.insert(value, Facts { always, ..Facts::default() });
+impl<'a> Turn<'a> {
+    /// That of a loop somewhere in `main`.
+    pub fn new(
+        body: &Block,
+        (main, tables): (&'a Block, &'a Tables),
+        varies: &'a dyn Fn(Value) -> bool,
+    ) -> Self {
+        let mut makers = FxHashMap::default();
+        main.visit(&mut |inst| makers.extend(inst.op.is_pure().then(|| (inst.outs[0], inst))));
+        let mut turn = Self { tables, varies, makers, facts: FxHashMap::default() };
+        for &old in &body.params[1..] {
+            let always = if tables[old].dtype == DType::Float { Fact::Old(old) } else { Fact::Fixed };
+            turn.define(old, Facts { always, given: BTreeMap::new() });
+        }
+        turn.block(body);
+        turn
+    }
+
+    /// The tests that can leave `new` as `old` was, or with no slope but from that.
+    pub fn skips(&self, old: Value, new: Value) -> Vec<Value> {
+        let Facts { always, given } = self.of(new);
+        let is_skipped = |fact: Fact| {
+            fact == Fact::Old(old) || always == Fact::Fed && fact == Fact::Own(Some(old))
+        };
+        given.into_iter().filter(|&(_, fact)| is_skipped(fact)).map(|((test, _), _)| test).collect()
+    }
+
+    /// Whether a value has a slope from outside the loop, within one turn.
+    pub fn is_fed(&self, value: Value) -> bool {
+        self.of(value).always == Fact::Fed
+    }
+
+    fn of(&self, value: Value) -> Facts {
+        let always = match self.makers.get(&value).map(|inst| &inst.op) {
+            Some(Op::Const(numbers)) if **numbers == [0.0] => Fact::Zero,
+            Some(Op::Const(numbers)) if **numbers == [1.0] => Fact::One,
+            _ if (self.varies)(value) => Fact::Fed,
+            _ => Fact::Fixed,
+        };
+        self.facts.get(&value).cloned().unwrap_or(Facts { always, given: BTreeMap::new() })
     }
 
     fn define(&mut self, value: Value, mut facts: Facts) {
-        if self.tables[value].dtype == DType::Bool && facts.always == Fact::Unknown {
+        if self.tables[value].dtype == DType::Bool && facts.always == Fact::Fixed {
             facts.given.extend([((value, false), Fact::Zero), ((value, true), Fact::One)]);
         }
         self.facts.insert(value, facts);
+    }
+
+    fn pass(&mut self, to: &[Value], from: &[Value]) {
+        to.iter().zip(from).for_each(|(&to, &from)| self.define(to, self.of(from)));
     }
 
     fn block(&mut self, block: &Block) {
@@ -84,7 +105,7 @@ impl Turn<'_> {
             match op {
                 Op::Const(_) => {}
                 Op::Wait(_) if self.tables[outs[0]].dtype == DType::Float => {
-                    self.set(outs[0], Fact::Received);
+                    self.define(outs[0], Facts { always: Fact::Received, given: BTreeMap::new() });
                 }
                 Op::When { then, otherwise } => {
                     op.blocks().for_each(|branch| self.block(branch));
@@ -93,36 +114,68 @@ impl Turn<'_> {
                         self.apply(&Op::Select, &args, out);
                     }
                 }
+                Op::Repeat { body, slopes: Slopes::Unstated, .. } => {
+                    self.pass(&body.params[1..], &args[1..]);
+                    self.block(body);
+                    self.pass(outs, &body.results[1..]);
+                }
                 op if op.is_pure() => self.apply(op, args, outs[0]),
-                _ => outs.iter().for_each(|&out| self.define(out, Facts::default())),
+                _ => self.pass(outs, outs),
             }
         }
     }
 
     fn apply(&mut self, op: &Op, args: &[Value], out: Value) {
-        match (op, args) {
-            (Op::Binary(Less | LessEqual), &[a, b]) => _ = self.compared.insert(out, [a, b]),
-            // That is a minimum or a maximum, which has no jump at which a solver could stop.
-            (Op::Select, &[test, a, b])
-                if self.compared.get(&test).is_some_and(|it| *it == [a, b] || *it == [b, a]) =>
-            {
-                return;
+        // That has no jump at which a solver could stop.
+        let (op, args) = match args {
+            &[test, a, b] if *op == Op::Select && self.is_extreme(test, [a, b]) => {
+                (&Op::Binary(Max), &args[1..])
             }
-            _ => {}
-        }
-        let unknown = Facts::default();
-        let args = Vec::from_iter(args.iter().map(|arg| self.facts.get(arg).unwrap_or(&unknown)));
-        let always = follows(op, &Vec::from_iter(args.iter().map(|arg| arg.always)));
+            _ => (op, args),
+        };
+        let (args, varies) = (Vec::from_iter(args.iter().map(|&x| self.of(x))), (self.varies)(out));
+        let fact = |known: &[Fact]| match follows(op, known).unwrap_or_else(|| mixture(known)) {
+            Fact::Own(_) | Fact::Fed if !varies => Fact::Fixed,
+            fact => fact,
+        };
+        let always = fact(&Vec::from_iter(args.iter().map(|arg| arg.always)));
         let outcomes = FxHashSet::from_iter(args.iter().flat_map(|arg| arg.given.keys().copied()));
-        let after = |it| (it, follows(op, &Vec::from_iter(args.iter().map(|arg| arg.after(it)))));
+        let after = |outcome| {
+            let known = Vec::from_iter(args.iter().map(|arg| arg.after(outcome)));
+            // A second test may choose the side that the first has skipped.
+            let is_open = *op == Op::Select && known[0] == Fact::Fixed;
+            let mut sides = args.iter().filter_map(|arg| arg.given.get(&outcome).copied());
+            let skipped = sides.find(|it| is_open && matches!(it, Fact::Old(_) | Fact::Own(_)));
+            (outcome, skipped.unwrap_or_else(|| fact(&known)))
+        };
         let given = outcomes.into_iter().map(after).filter(|&(_, fact)| fact != always).collect();
         self.define(out, Facts { always, given });
     }
+
+    /// Whether a selection is between the two sides of its own comparison.
+    fn is_extreme(&self, test: Value, [a, b]: [Value; 2]) -> bool {
+        /// How far back two expressions are compared.
+        const DEPTH: usize = 6;
+        self.makers.get(&test).is_some_and(|Inst { op, args, .. }| {
+            let are = |sides: [Value; 2]| (0..2).all(|i| self.is_same(args[i], sides[i], DEPTH));
+            matches!(op, Op::Binary(Less | LessEqual)) && (are([a, b]) || are([b, a]))
+        })
+    }
+
+    fn is_same(&self, a: Value, b: Value, depth: usize) -> bool {
+        let makers = self.makers.get(&a).zip(self.makers.get(&b)).filter(|_| depth > 0);
+        a == b
+            || makers.is_some_and(|(a, b)| {
+                let mut args = a.args.iter().zip(&b.args);
+                a.op == b.op && args.all(|(&a, &b)| self.is_same(a, b, depth - 1))
+            })
+    }
 }
 
-fn follows(op: &Op, args: &[Fact]) -> Fact {
+/// What an operation gives exactly, if its arguments tell.
+fn follows(op: &Op, args: &[Fact]) -> Option<Fact> {
     use Fact::*;
-    match (op, args) {
+    Some(match (op, args) {
         (Op::Select, &[One, x, _] | &[Zero, _, x]) => x,
         (Op::Select, &[_, a, b]) if a == b => a,
         // A mask, as an exchange is on blocks.
@@ -130,7 +183,8 @@ fn follows(op: &Op, args: &[Fact]) -> Fact {
         (Op::Unary(Not), [Zero]) | (Op::Binary(Or), [One, _] | [_, One]) => One,
         (Op::Unary(Not), [One]) | (Op::Binary(Sub), [One, One]) => Zero,
         (Op::Binary(Mul | And), [Zero, _] | [_, Zero]) | (Op::Binary(Div), [Zero, _]) => Zero,
-        (Op::Unary(Neg | Abs), [Zero]) | (Op::Tridiagonal { .. }, [.., Zero]) => Zero,
+        (Op::Unary(Neg | Abs) | Op::Reduce { .. }, [Zero]) => Zero,
+        (Op::Tridiagonal { .. }, [.., Zero]) => Zero,
         (Op::Binary(Mul | And), &[One, x] | &[x, One]) | (Op::Binary(Div), &[x, One]) => x,
         (Op::Binary(Add | Or), &[Zero, x] | &[x, Zero]) | (Op::Binary(Sub), &[x, Zero]) => x,
         (Op::Unary(Cast) | Op::Broadcast | Op::Reshape | Op::Transpose { .. }, &[x]) => x,
@@ -140,6 +194,18 @@ fn follows(op: &Op, args: &[Fact]) -> Fact {
         {
             base
         }
-        _ => Unknown,
-    }
+        _ => return None,
+    })
+}
+
+/// Where the slopes of any function of these come from.
+fn mixture(args: &[Fact]) -> Fact {
+    use Fact::*;
+    let own = |fact| if let Old(part) = fact { Own(Some(part)) } else { fact };
+    args.iter().fold(Fixed, |all, &next| match (all, own(next)) {
+        (Fed, _) | (_, Fed | Received) => Fed,
+        (Own(a), Own(b)) => Own(a.filter(|_| a == b)),
+        (_, next @ Own(_)) => next,
+        _ => all,
+    })
 }

@@ -314,8 +314,18 @@ impl<'a> Reverser<'a> {
         if self.e.literal(x).is_some_and(|number| number != 0.0) {
             return None;
         } else if !self.activity.varies(x) {
+            let mut sides = Vec::new();
+            self.tested_sides(x, FACTOR_DEPTH, &mut sides);
             let x = self.at_hand(x, kinks, STEADY_DEPTH)?;
-            return Some(self.e.with_number(Equal, x, 0.0));
+            let mut zeros = self.e.with_number(Equal, x, 0.0);
+            // A test that is at its tie changes with the least move.
+            for (a, b) in sides {
+                let b = b.map_or(Some(self.e.float(0.0)), |b| self.at_hand(b, kinks, STEADY_DEPTH))?;
+                let a = self.at_hand(a, kinks, STEADY_DEPTH)?;
+                let differs = self.e.binary(NotEqual, a, b);
+                zeros = self.e.binary(And, zeros, differs);
+            }
+            return Some(zeros);
         }
         let Inst { op, args, .. } = self.definitions.get(&x).filter(|_| depth > 0)?;
         let factors = match op {
@@ -325,6 +335,22 @@ impl<'a> Reverser<'a> {
         };
         let zeros = factors.iter().filter_map(|&x| self.still_zeros(x, kinks, depth - 1));
         Vec::from_iter(zeros).into_iter().reduce(|a, b| self.e.binary(Or, a, b))
+    }
+
+    /// The two sides of each moving test that a mask is made from, cell by cell. A sign's second is zero.
+    fn tested_sides(&self, mask: Value, depth: usize, sides: &mut Vec<(Value, Option<Value>)>) {
+        let definition = self.definitions.get(&mask).filter(|_| depth > 0);
+        let Some(Inst { op: op @ (Op::Unary(_) | Op::Binary(_) | Op::Select), args, .. }) = definition else {
+            return;
+        };
+        match op {
+            Op::Unary(Sign) | Op::Binary(Less | LessEqual | Equal | NotEqual)
+                if args.iter().any(|&x| self.activity.varies(x)) =>
+            {
+                sides.push((args[0], args.get(1).copied()));
+            }
+            _ => args.iter().for_each(|&x| self.tested_sides(x, depth - 1, sides)),
+        }
     }
 
     /// A value of this phase or an earlier one, or one of a later phase that follows from those.

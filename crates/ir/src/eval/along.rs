@@ -260,7 +260,9 @@ fn solve(systems: &Systems, out: &mut [f64], args: [&[f64]; 4]) {
                     let upper = if k + 1 == along.len { 0.0 } else { upper[u] };
                     let p = 1.0 / (-lower).mul_add(c[j], diagonal[m]);
                     c[j] = upper * p;
-                    let p = if scaled { p } else { (c[j] * crate::PIVOT_GUARD).mul_add(0.0, p) };
+                    let (a, b) = (diagonal[m] * p, lower * p);
+                    let has_grown = !scaled && a.mul_add(a, b * b) < crate::PIVOT_GUARD;
+                    let p = if has_grown { f64::NAN } else { p };
                     d[j] = times(minus_times(rhs[i], lower, d[j]), p);
                     (ratios[k * width + j], out[i]) = (c[j], d[j]);
                 }

@@ -232,10 +232,13 @@ impl Column {
         let mut pivot = self.push(Action::Pivot, &[lower, diagonal, upper], layers);
         let factor = self.binary(Binary::Mul, upper, pivot);
         if let Some(index) = guard {
-            let guard = self.push(Action::Number(index), &[], 1);
-            let grown = self.binary(Binary::Mul, factor, guard);
+            let [guard, nan] = [index, index + 1].map(|at| self.push(Action::Number(at), &[], 1));
+            let [a, b] = [diagonal, lower].map(|band| self.binary(Binary::Mul, band, pivot));
+            let square = self.binary(Binary::Mul, b, b);
             let add = Pointwise::MulAdd { negates_product: false, negates_addend: false, scaled };
-            pivot = self.elementwise(Action::Pointwise(add), &[grown, zero, pivot]);
+            let size = self.elementwise(Action::Pointwise(add), &[a, a, square]);
+            let has_grown = self.binary(Binary::Less, size, guard);
+            pivot = self.elementwise(Action::Pointwise(Pointwise::Select), &[has_grown, nan, pivot]);
         }
         let value = self.push(Action::Eliminate { scaled }, &[lower, pivot, rhs], layers);
         self.push(Action::Substitute { scaled }, &[factor, value], layers)

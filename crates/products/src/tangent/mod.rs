@@ -102,6 +102,7 @@ pub fn tangent(
                     has_roots,
                     asked,
                     roots: roots::singular(main),
+                    still: roots::still(main, |x| activity.varies(rank, x)),
                     tangents,
                     sides,
                     literals,
@@ -132,6 +133,7 @@ struct Forward<'a> {
     /// What some values are just past a sign's step, each with how much further that is followed.
     sides: FxHashMap<Value, (Value, usize)>,
     roots: FxHashSet<Value>,
+    still: FxHashSet<Value>,
     /// The constants that one number fills.
     literals: FxHashMap<Value, f64>,
     solvers: solvers::Open,

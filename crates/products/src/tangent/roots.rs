@@ -16,6 +16,18 @@ pub fn singular(main: &Block) -> FxHashSet<Value> {
     found
 }
 
+/// The values that nothing which varies has a part in, not even through a test.
+pub fn still(main: &Block, varies: impl Fn(Value) -> bool) -> FxHashSet<Value> {
+    let mut still = FxHashSet::default();
+    main.visit(&mut |Inst { op, args, outs, .. }| {
+        let is_plain = op.is_pure() || matches!(op, Op::Read { .. } | Op::Step);
+        if is_plain && !varies(outs[0]) && args.iter().all(|arg| still.contains(arg)) {
+            still.insert(outs[0]);
+        }
+    });
+    still
+}
+
 /// Whether any rank has one that has a tangent.
 pub fn may_move(ranks: &[RankProgram], activity: &Activity) -> bool {
     let moves = |(rank, program): (usize, &RankProgram)| {
@@ -39,7 +51,7 @@ impl Forward<'_> {
         }
         let hides = match inst.op {
             // A zero that does not move is a mask.
-            Op::Binary(Mul) if args.iter().any(|&x| self.tangent(x).is_none()) => false,
+            Op::Binary(Mul) if args.iter().any(|x| self.still.contains(x) || self.literals.contains_key(x)) => false,
             Op::Binary(Mul) => !self.is_square_of_residuals(inst),
             Op::Reduce { kind, .. } => kind == Reduction::Product,
             _ => matches!(inst.op, Op::Unary(Abs) | Op::Tridiagonal { .. }),
