@@ -119,7 +119,9 @@ TESTING = {
     "by a branch": skipping(lambda done, h, change: eb.when(done, lambda: h, lambda: h + change)),
     "by a change of zero": skipping(lambda done, h, change: h + np.where(done, 0, change)),
     "by a factor": skipping(lambda done, h, change: h - (1 - done * 1.0) * -change),
-    "under a floor": skipping(lambda done, h, change: np.maximum(np.where(done, h, h + change), 0.1)),
+    "under a floor": skipping(
+        lambda done, h, change: np.maximum(np.where(done, h, h + change), 0.1)
+    ),
     "in the logarithm": skipping(lambda done, h, change: h * np.exp(np.where(done, 0, change / h))),
     "under a mask": skipping(lambda done, h, change: np.where(h > 0, h + ~done * change, 1.0)),
     "in an inner loop": skipping(

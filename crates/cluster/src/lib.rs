@@ -511,7 +511,7 @@ impl Host for System {
     }
 
     fn is_scratch_in_memory(&self) -> bool {
-        ebbtide_contract::DiskSpace::of(self.scratch()).is_in_memory
+        ebbtide_store::blocking(|| ebbtide_contract::DiskSpace::of(self.scratch()).is_in_memory)
     }
 
     fn wall_clock(&self) -> Duration {

@@ -8,8 +8,8 @@ use super::roster::RosterDelta;
 use super::schedule::SoftState;
 use super::voters::GroupState;
 use super::{Bulletin, Controller, MoveReason, Raft, upgrades};
-use ebbtide_contract::Progress;
 use ebbtide_contract::DiskSpace;
+use ebbtide_contract::Progress;
 use ebbtide_protocol::timeouts::ROSTER_CALM;
 use ebbtide_protocol::{JobId, Result, Spec, Spent, Stage};
 use ebbtide_store::{Backlog, Blob, Group};
@@ -197,14 +197,6 @@ pub struct Allocation {
     pub has_awaited_room: bool,
     /// What has interrupted it since it last gained ground.
     pub causes: Vec<Cause>,
-}
-
-impl SoftState {
-    /// One that has not been heard of has nothing free.
-    pub fn disk_of(&self, boot: Boot) -> DiskSpace {
-        let scratch = self.store_status.get(&boot).map(|it| it.scratch).unwrap_or_default();
-        DiskSpace { free_bytes: scratch.free_bytes, is_in_memory: scratch.is_in_memory }
-    }
 }
 
 impl Controller {

@@ -12,6 +12,7 @@ use super::queue::{MoveReason, Queue, is_small};
 use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus, searches};
 use crate::metrics::METRICS;
+use ebbtide_contract::DiskSpace;
 use ebbtide_contract::{Crew, Size};
 use ebbtide_protocol::timeouts::{
     ABSENCE_NOTED, DOUBTFUL, EXPIRY_INTERVAL, GATHERING, INPUTS_SOUGHT, LONGEST_BACKOFF,
@@ -132,6 +133,12 @@ impl SoftState {
         let store_status =
             self.store_status.get(&member.boot).filter(|_| member.down_since.is_none());
         store_status.map(|store_status| store_status.backlog).unwrap_or_default()
+    }
+
+    /// One that has not been heard of has nothing free.
+    pub fn disk_of(&self, boot: Boot) -> DiskSpace {
+        let scratch = self.store_status.get(&boot).map(|it| it.scratch).unwrap_or_default();
+        DiskSpace { free_bytes: scratch.free_bytes, is_in_memory: scratch.is_in_memory }
     }
 
     pub fn roomiest_disk(&self, ledger: &Ledger) -> u64 {

@@ -7,7 +7,7 @@ use ebbtide_backup as backup;
 use ebbtide_calibration::Request;
 use ebbtide_client::{Memo, Submission};
 use ebbtide_protocol::{CALIBRATION, Capacity, Saved, Search, Vectors};
-use ebbtide_runtime::{CompiledJob, Goal, Machines};
+use ebbtide_runtime::{CompiledJob, DiskSpace, Goal, Machines};
 use ebbtide_worker::{Room, check_room_to_compile};
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -111,7 +111,11 @@ impl Client {
         let all = self.machines()?.into_iter().filter(|it| it.up || (awaits && it.drain.is_none()));
         let (serving, awaited): (Vec<_>, Vec<_>) = all.partition(|it| it.up && it.drain.is_none());
         let with = |more: &[Machine]| {
-            plan_on(serving.iter().chain(more).map(|machine| machine.capacity), problem, options)
+            let all = || serving.iter().chain(more);
+            // As a submission is judged by. A node that has only just started has told of none.
+            let disks = all().map(|machine| machine.disk).filter(|disk| disk.free_bytes > 0);
+            let roomiest = disks.max_by_key(|disk| disk.free_bytes);
+            plan_on(all().map(|machine| machine.capacity), roomiest, problem, options)
         };
         // A job that needs drained or absent machines is accepted, and waits for them.
         with(&[]).or_else(|refusal| if awaited.is_empty() { Err(refusal) } else { with(&awaited) })
@@ -360,11 +364,12 @@ fn submission<'a>(
 pub fn plan(problem: &Problem, options: &Options) -> Result<Plan> {
     let (cores, memory_bytes) =
         (Machines::this_one().shares[0].cores, ebbtide_runtime::spare_memory());
-    plan_on([Capacity { cores, memory_bytes, vectors: Vectors::Sse2 }], problem, options)
+    plan_on([Capacity { cores, memory_bytes, vectors: Vectors::Sse2 }], None, problem, options)
 }
 
 fn plan_on(
     machines: impl IntoIterator<Item = Capacity>,
+    disk: Option<DiskSpace>,
     problem: &Problem,
     options: &Options,
 ) -> Result<Plan> {
@@ -382,6 +387,6 @@ fn plan_on(
     check_room_to_compile(program_bytes, largest.unwrap_or(u64::MAX))?;
     let job = CompiledJob::new(&problem.program, &planning.goal, planning.compiled)?;
     let room = Room::new(&planning, &layout, ranks, &seats);
-    let free_bytes = ebbtide_runtime::free_disk(&std::env::temp_dir());
-    Ok(ebbtide_worker::fit(&room.with_disks_like(free_bytes), &job.summary)?.plan)
+    let disk = disk.unwrap_or_else(|| DiskSpace::of(&std::env::temp_dir()));
+    Ok(ebbtide_worker::fit(&room.with_disks(disk, &[]), &job.summary)?.plan)
 }

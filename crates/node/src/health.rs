@@ -44,7 +44,9 @@ impl Node {
 
     fn tell_of_disk(&self, found: Result<u64, &Error>) {
         let (is_failing, free_bytes) = (found.is_err(), found.unwrap_or(0));
-        let now = Scratch { is_failing, free_bytes, is_in_memory: self.host.is_scratch_in_memory() };
+        // A disk that hangs is not asked.
+        let is_in_memory = !is_failing && self.host.is_scratch_in_memory();
+        let now = Scratch { is_failing, free_bytes, is_in_memory };
         let before = std::mem::replace(&mut self.store_status.lock().unwrap().scratch, now);
         if let (Err(reason), false) = (found, before.is_failing) {
             tracing::error!(event = "disk_failing", %reason);

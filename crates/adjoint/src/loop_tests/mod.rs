@@ -58,7 +58,9 @@ pub fn check_loops(
             Vec::from_iter(behind(&[value]).into_iter().filter_map(own))
         };
         let mut signs = FxHashSet::default();
-        body.visit(&mut |inst| signs.extend((inst.op == Op::Unary(Unary::Sign)).then(|| inst.outs[0])));
+        body.visit(&mut |inst| {
+            signs.extend((inst.op == Op::Unary(Unary::Sign)).then(|| inst.outs[0]))
+        });
 
         let stops = || {
             let tested = behind(&body.results[..1]);

@@ -58,7 +58,8 @@ impl<'a> Turn<'a> {
         main.visit(&mut |inst| makers.extend(inst.op.is_pure().then(|| (inst.outs[0], inst))));
         let mut turn = Self { tables, varies, makers, facts: FxHashMap::default() };
         for &old in &body.params[1..] {
-            let always = if tables[old].dtype == DType::Float { Fact::Old(old) } else { Fact::Fixed };
+            let always =
+                if tables[old].dtype == DType::Float { Fact::Old(old) } else { Fact::Fixed };
             turn.define(old, Facts { always, given: BTreeMap::new() });
         }
         turn.block(body);

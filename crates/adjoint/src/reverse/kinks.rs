@@ -320,7 +320,8 @@ impl<'a> Reverser<'a> {
             let mut zeros = self.e.with_number(Equal, x, 0.0);
             // A test that is at its tie changes with the least move.
             for (a, b) in sides {
-                let b = b.map_or(Some(self.e.float(0.0)), |b| self.at_hand(b, kinks, STEADY_DEPTH))?;
+                let b =
+                    b.map_or(Some(self.e.float(0.0)), |b| self.at_hand(b, kinks, STEADY_DEPTH))?;
                 let a = self.at_hand(a, kinks, STEADY_DEPTH)?;
                 let differs = self.e.binary(NotEqual, a, b);
                 zeros = self.e.binary(And, zeros, differs);
@@ -340,7 +341,9 @@ impl<'a> Reverser<'a> {
     /// The two sides of each moving test that a mask is made from, cell by cell. A sign's second is zero.
     fn tested_sides(&self, mask: Value, depth: usize, sides: &mut Vec<(Value, Option<Value>)>) {
         let definition = self.definitions.get(&mask).filter(|_| depth > 0);
-        let Some(Inst { op: op @ (Op::Unary(_) | Op::Binary(_) | Op::Select), args, .. }) = definition else {
+        let Some(Inst { op: op @ (Op::Unary(_) | Op::Binary(_) | Op::Select), args, .. }) =
+            definition
+        else {
             return;
         };
         match op {

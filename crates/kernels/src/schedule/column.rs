@@ -238,7 +238,8 @@ impl Column {
             let add = Pointwise::MulAdd { negates_product: false, negates_addend: false, scaled };
             let size = self.elementwise(Action::Pointwise(add), &[a, a, square]);
             let has_grown = self.binary(Binary::Less, size, guard);
-            pivot = self.elementwise(Action::Pointwise(Pointwise::Select), &[has_grown, nan, pivot]);
+            pivot =
+                self.elementwise(Action::Pointwise(Pointwise::Select), &[has_grown, nan, pivot]);
         }
         let value = self.push(Action::Eliminate { scaled }, &[lower, pivot, rhs], layers);
         self.push(Action::Substitute { scaled }, &[factor, value], layers)

@@ -22,6 +22,14 @@ impl Lead {
         room
     }
 
+    /// The same with each seat's disk. If this one fails, the worker that plans will say so.
+    pub async fn room_with_disks(&self) -> Room {
+        match self.node.disk_for(self.allocation.job).await {
+            Some(own) => self.room().with_disks(own, &self.allocation.disks),
+            None => self.room(),
+        }
+    }
+
     fn shares(&self) -> Vec<Capacity> {
         self.allocation.seats.iter().map(|seat| seat.share).collect()
     }

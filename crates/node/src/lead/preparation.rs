@@ -158,7 +158,7 @@ impl Lead {
         speeds: Vec<f64>,
         shuns_slow: bool,
     ) -> Result<Planned, EpochError> {
-        let (room, may_drift) = (self.room(), self.spans_machines());
+        let (room, may_drift) = (self.room_with_disks().await, self.spans_machines());
         let planning =
             Planning { summary: job.summary.clone(), room, earlier, speeds, may_drift, shuns_slow };
         match self.node.start_worker(Order::Plan(planning))?.answer().await? {

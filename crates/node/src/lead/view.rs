@@ -44,6 +44,17 @@ impl NodeView {
         &self.0.deals
     }
 
+    /// What its disk has for a job, with the files that the job's earlier epochs have left.
+    pub async fn disk_for(
+        &self,
+        job: ebbtide_protocol::JobId,
+    ) -> Option<ebbtide_contract::DiskSpace> {
+        let free_bytes = self.0.probe_disk().await.ok()?;
+        let free_bytes = free_bytes.saturating_add(self.0.caches.held_bytes(job));
+        let is_in_memory = self.0.host.is_scratch_in_memory();
+        Some(ebbtide_contract::DiskSpace { free_bytes, is_in_memory })
+    }
+
     pub fn estates(&self) -> &Estates {
         &self.0.estates
     }

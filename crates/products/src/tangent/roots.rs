@@ -51,7 +51,11 @@ impl Forward<'_> {
         }
         let hides = match inst.op {
             // A zero that does not move is a mask.
-            Op::Binary(Mul) if args.iter().any(|x| self.still.contains(x) || self.literals.contains_key(x)) => false,
+            Op::Binary(Mul)
+                if args.iter().any(|x| self.still.contains(x) || self.literals.contains_key(x)) =>
+            {
+                false
+            }
             Op::Binary(Mul) => !self.is_square_of_residuals(inst),
             Op::Reduce { kind, .. } => kind == Reduction::Product,
             _ => matches!(inst.op, Op::Unary(Abs) | Op::Tridiagonal { .. }),
