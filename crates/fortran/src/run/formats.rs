@@ -183,6 +183,9 @@ impl Cursor {
             self.repeats = (left > 1).then(|| (left - 1, item.clone()));
             return Some(item);
         }
+        // As in gfortran, a comma that only empty records precede is no null value.
+        self.is_after_value |=
+            !is_namelist && self.rest().iter().find(|c| !b" \t".contains(c)) == Some(&b'\n');
         self.skip_separator(is_namelist);
         self.is_after_value = true;
         if b",/".contains(self.rest().first()?) {

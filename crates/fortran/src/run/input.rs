@@ -295,11 +295,16 @@ impl Machine {
             require!(fits, "this format does not fit a {ty}");
             let word = String::from_utf8_lossy(&cursor.field(width.unwrap_or(0))).replace(' ', "");
             require!(!word.contains(','), "a field with a comma cannot be read with a format");
-            let has_no_digits = match letter {
+            // A field may lack its digits, and is then zero.
+            let (sign, rest) = word.split_at(usize::from(word.starts_with(['+', '-'])));
+            let lacks_digits = match letter {
                 b'i' => word.is_empty(),
-                _ => letter != b'l' && ["", "+", "-", ".", "+.", "-."].contains(&&*word),
+                _ => {
+                    letter != b'l'
+                        && (rest.is_empty() || rest.starts_with(['.', 'e', 'E', 'd', 'D']))
+                }
             };
-            let word = if has_no_digits { "0".into() } else { word };
+            let word = if lacks_digits { format!("{sign}0{rest}") } else { word };
             // Without a point, the last digits are decimals.
             let scaled = real(&word)
                 .filter(|word| !word.contains(['.', 'n']) && !b"il".contains(&letter))

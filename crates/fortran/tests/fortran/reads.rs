@@ -81,5 +81,5 @@ fn case(name: &str, seed: u64) -> String {
 
 #[test]
 fn random_reads_give_the_values_of_gfortran() {
-    compare_seeded(0..200, &[Mode::Known], case);
+    compare_seeded(2300..2500, &[Mode::Known], case);
 }
