@@ -77,8 +77,8 @@ impl Turns {
 
     /// If a value adds a term to the loop's state, the masks that can make that term zero.
     pub fn zeroing(&self, value: &Node) -> Vec<Mask> {
-        let Some(sum @ Array { op: Op::Binary(Binary::Add | Binary::Sub), args, .. }) =
-            value.array()
+        let value = value.array().filter(|_| self.has_made(value));
+        let Some(sum @ Array { op: Op::Binary(Binary::Add | Binary::Sub), args, .. }) = value
         else {
             return Vec::new();
         };

@@ -62,8 +62,6 @@ impl Writer {
             "b(# - 1, :)",
             "u(#:# + 5)",
             "u(12:1:-2)",
-            "pairs%one",
-            "pairs%two(2)",
             "p",
             "r",
         ])
@@ -75,6 +73,8 @@ impl Writer {
             0 => {
                 self.one_of(&["u(order + #)", "a(order, #)", "b(# - 1, order)", "p(order)", "z(:)"])
             }
+            // No pointer has these, since gfortran 12 overlooks that such a pair may overlap.
+            1 if self.0.bool() => self.one_of(&["pairs%one", "pairs%two(2)"]),
             _ => self.target(),
         }
     }

@@ -61,9 +61,22 @@ pub fn run(
     x: &[f64],
     model: &(dyn Fn(&Comm) + Sync),
 ) -> Result<Outcome, String> {
+    run_stating(false, ranks, shape, x, model)
+}
+
+/// If it `means_turns`, that is said of the finished program, as the option of a job does.
+fn run_stating(
+    means_turns: bool,
+    ranks: usize,
+    shape: &[usize],
+    x: &[f64],
+    model: &(dyn Fn(&Comm) + Sync),
+) -> Result<Outcome, String> {
     let program =
         ebbtide_model::trace(ranks, Arc::new(Arrays::default().with("x", shape, x)), model)
             .map_err(|error| error.to_string())?;
+    let program = ebbtide_ir::ClassedProgram::apart(program);
+    let program = if means_turns { program.with_slopes_of_turns() } else { program };
     let inputs = [("x".into(), Tensor { shape: shape.into(), elements: x.into() }.into())]
         .into_iter()
         .collect();
@@ -111,6 +124,8 @@ pub enum Mode {
     Traced,
     Known,
     Columns,
+    /// As `Traced`, but the tracer is not told which slopes are meant.
+    Unstated,
 }
 
 /// `y`, the gradient of a weighted sum of it, and the loops that were unrolled.
@@ -131,7 +146,9 @@ pub fn run_case(
         ),
         _ => (vec![INPUTS], numbers(0)),
     };
-    let outcome = run(1, &shape, &x, &|_| {
+    let is_unstated = mode == Mode::Unstated;
+    let options = &Options { means_turns: options.means_turns && !is_unstated, ..options.clone() };
+    let outcome = run_stating(is_unstated, 1, &shape, &x, &|_| {
         let whole = input("x").read();
         let given = if mode == Mode::Known {
             Given::Known { dtype: DType::Float, shape: shape.clone(), elements: x[..].into() }
@@ -203,8 +220,9 @@ pub fn compare(
                 }
                 // Differences say nothing across a jump or a kink.
                 let found = dot(&gradient, &direction);
-                let is_right =
-                    mode != Mode::Traced || bend.abs() > 1e-2 || is_close(found, slope, 1e-4);
+                let is_right = matches!(mode, Mode::Known | Mode::Columns)
+                    || bend.abs() > 1e-2
+                    || is_close(found, slope, 1e-4);
                 is_right.then_some(()).ok_or(format!("the slope is {found}, not {slope}"))
             });
             mistakes.extend(mistake.err().map(|mistake| format!("{name}, {mode:?}: {mistake}")));

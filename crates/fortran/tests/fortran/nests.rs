@@ -230,5 +230,5 @@ fn case(name: &str, seed: u64) -> String {
 
 #[test]
 fn random_nests_give_the_values_and_slopes_of_gfortran() {
-    compare_seeded(0..150, &[Mode::Traced, Mode::Known, Mode::Columns], case);
+    compare_seeded(0..150, &[Mode::Traced, Mode::Known, Mode::Columns, Mode::Unstated], case);
 }
