@@ -6,6 +6,6 @@
 
 **Cause.** Bounds only ever excused a step.
 
-**Fix.** Where cells have bounds, those alone decide. They are compared to their rounding, round the globe for longitudes, and to a second in time, since a day may end at 23:59:59. If they do not meet within a file either, the steps decide as before.
+**Fix.** Bounds that leave a gap refuse the join. They are compared to their rounding, round the globe for longitudes, and to a second in time, since a day may end at 23:59:59. If they overlap, or leave gaps within a file too, the steps decide as before. A first version took an overlap for a meeting, and an independent test joined running means across three missing days.
 
-**Test.** `test_bounds_that_do_not_meet_are_a_gap`.
+**Test.** `test_bounds_that_do_not_meet_are_a_gap` and `test_bounds_that_overlap_or_have_no_width_excuse_no_step`.

@@ -444,3 +444,23 @@ def test_the_users_netcdf_library_is_left_alone_while_there_are_threads(tmp_path
         apart._helpers[os.getpid()].kill()
         apart._helpers[os.getpid()].wait()
         assert eb.open(tmp_path / "sea.nc").equals(sea)
+
+
+@pytest.mark.parametrize("half", [0, 4])
+def test_bounds_that_overlap_or_have_no_width_excuse_no_step(tmp_path, half):
+    for day in range(9):
+        time = "time", [float(day)], {"units": "days since 2020-01-01", "bounds": "ends"}
+        ends = ("time", "nv"), [[day - half, day + half]]
+        xr.Dataset({"ends": ends}, {"time": time}).to_netcdf(tmp_path / f"{day}.nc")
+    assert eb.open([tmp_path / f"{day}.nc" for day in range(9)]).sizes["time"] == 9
+    with pytest.raises(eb.InputError, match="may be missing along `time`"):
+        eb.open([tmp_path / f"{day}.nc" for day in (0, 1, 2, 3, 6, 7, 8)])
+
+
+@pytest.mark.parametrize("kind", ["f4", "f8"])
+def test_a_coordinate_with_the_same_numbers_may_have_other_units(tmp_path, kind):
+    for name, units, dtype in ("u", "hours", "f8"), ("v", "days", kind):
+        lead = "lead", np.array([1, 2], dtype), {"units": units}
+        xr.Dataset({name: ("lead", [1.0, 2])}, {"lead": lead}).to_netcdf(tmp_path / f"{name}.nc")
+    with pytest.raises(eb.InputError, match="`lead` has the `units`"):
+        eb.open([tmp_path / "u.nc", tmp_path / "v.nc"])

@@ -48,8 +48,8 @@ def joined(files: Sequence[Any], allow_gaps: bool) -> Any:
 
 
 def _on_known_cells(files: Sequence[Any]) -> list[Any]:
-    """Coordinates that differ only in their precision, or by whole turns of the globe, become the
-    finest of them."""
+    """Coordinates that differ only in their precision, or by whole turns of the globe, get the
+    finest one's numbers. Each keeps its own units, which have yet to be compared."""
     known: dict[Any, list[Any]] = {}
     every = [(k, c) for x in files for k, c in x.coords.variables.items() if c.dtype.kind == "f"]
     changed = {}
@@ -63,7 +63,7 @@ def _on_known_cells(files: Sequence[Any]) -> list[Any]:
             if is_rounded or (
                 is_round and same_cells(values.ravel(), theirs.values.ravel(), wraps=True)
             ):
-                changed[id(ours)] = theirs
+                changed[id(ours)] = type(ours)(ours.dims, theirs.values, ours.attrs, ours.encoding)
                 break
         else:
             alike.append(ours)

@@ -51,10 +51,9 @@ def _doubts(files: Sequence[Any], whole: Any, dim: Any) -> NDArray[np.bool_]:
     is_seam = _seams([x[dim].values for x in files], cells)
     if (apart := _between_bounds(whole, dim)) is None:
         return _long_steps(whole, dim, is_seam)
-    # Bounds that do not meet within a file, as those of daytime means, need not between two.
-    if apart[~is_seam].any():
-        return _long_steps(whole, dim, is_seam & (apart > 0))
-    return is_seam & (apart > 0)
+    # Running means overlap, and daytime means are apart within a file too. Their steps must decide.
+    is_gap = is_seam & (apart > 0) & ~(apart[~is_seam] > 0).any()
+    return np.asarray(is_gap | _long_steps(whole, dim, is_seam & (apart != 0)))
 
 
 def _long_steps(whole: Any, dim: Any, is_open: NDArray[np.bool_]) -> NDArray[np.bool_]:
@@ -89,8 +88,8 @@ def _seams(parts: Sequence[NDArray[Any]], cells: NDArray[Any]) -> NDArray[np.boo
 
 
 def _between_bounds(whole: Any, dim: Any) -> NDArray[np.float64] | None:
-    """What CF's bounds leave between each cell and the next, beyond their rounding. There is no
-    answer if they are absent, or if they give some cell no width."""
+    """What CF's bounds leave between each cell and the next, beyond their rounding. It is
+    negative where they overlap, and NaN beside an instant, which shows no gap."""
     name = str(whole[dim].attrs.get("bounds", whole[dim].encoding.get("bounds")))
     edges = whole.variables.get(name)
     if edges is None or edges.dims[:1] != (dim,) or edges.ndim != 2:
@@ -106,12 +105,17 @@ def _between_bounds(whole: Any, dim: Any) -> NDArray[np.float64] | None:
     else:
         return None
     low, high = ends.min(axis=1), ends.max(axis=1)
-    if not (low < high).all():
-        return None
+    has_width = low < high
     apart = np.maximum(low[1:] - high[:-1], low[:-1] - high[1:])
     # A day may end at 23:59:59.
-    slack = 1.0 if holds_times(edges) else rounding_of(ends, (high - low).min()).max()
-    return np.where(apart > slack, apart, 0.0)
+    slack = (
+        1.0
+        if holds_times(edges)
+        else rounding_of(ends, (high - low)[has_width].min(initial=np.inf)).max()
+    )
+    return np.where(
+        abs(apart) <= slack, 0.0, np.where(has_width[1:] & has_width[:-1], apart, np.nan)
+    )
 
 
 def _has_faces(files: Sequence[Any], cells: Any) -> bool:
