@@ -182,6 +182,21 @@ def test_so_does_a_bisection_whose_bounds_have_slopes(products):
             product()
 
 
+def test_so_does_a_solver_that_skips_each_unknown_by_itself(products):
+    def model(comm, inputs):
+        k = inputs["k"][0]
+
+        def turn(h, _):
+            left = 1 - k * h
+            return np.stack([np.where(abs(left[i]) < 1e-9, h[i], h[i] + left[i]) for i in (0, 1)])
+
+        eb.add_misfit(eb.for_loop(turn, eb.ones(2), 60))
+
+    for product in products(model):
+        with pytest.raises(eb.InputError, match=ASKED):
+            product()
+
+
 def with_a_history(comm, k, **word):
     """Its turns name their rows, so the compiler writes them out."""
 

@@ -33,6 +33,16 @@ def test_one_that_needs_pivoting_fails(gradient, k2, interpret):
         gradient(wave, {"k2": k2, "force": FORCE}, wrt="force", ranks=1, interpret=interpret)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`where` masks any NaN")
+def test_and_is_not_clipped_to_zero(gradient):
+    def clipped(comm, inputs):
+        level = eb.tridiagonal(1.0, STANDING - 2, 1.0, inputs["force"][...])
+        eb.add_misfit(np.where(level > 0, level, 0))
+
+    with pytest.raises(eb.RunError):
+        gradient(clipped, {"force": FORCE}, wrt="force", ranks=1, interpret=True)
+
+
 @pytest.mark.parametrize("interpret", [True, False])
 @pytest.mark.parametrize("is_of_contents", [False, True])
 def test_a_layer_may_vanish(gradient, is_of_contents, interpret):

@@ -232,6 +232,16 @@ def test_one_that_ties_or_meets_a_moving_zero_fails_it(linearize, level):
             product()
 
 
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the root passes through a message")
+def test_an_extreme_over_ranks_may_pass_over_a_root(linearize):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (1, 2))
+        eb.add_misfit(grid.max(np.sqrt(grid.read(inputs["x"]))))
+
+    lin = linearize(model, np.array([[0.0, 4]]), ranks=2, plain_ranks=True)
+    np.testing.assert_allclose(slopes(lin), [[0, 1 / 4]])
+
+
 @pytest.mark.xfail(strict=True, raises=eb.RunError, reason="a moving zero discards no root")
 def test_a_root_may_be_outweighed_by_a_sum(linearize):
     assert slopes(linearize(of(lambda h: (h + h * h) * np.sqrt(h)), np.array([0.0, 4])))[0] == 0

@@ -1,12 +1,12 @@
 //! A plan keeps to the room of each machine's disk.
 
-use ebbtide::{Arrays, Grid, GridOptions, Problem, add_misfit, input, time_loop};
+use ebbtide::{Aim, Arrays, Grid, GridOptions, Problem, add_misfit, input, time_loop};
 use ebbtide_protocol::orders::Room;
 use ebbtide_protocol::{Capacity, Layout, Result, Vectors};
 use ebbtide_runtime::{CompiledJob, DiskSpace, Goal, Options, Plan};
 
 const MIB: u64 = 1 << 20;
-const STEPS: u64 = 60_000;
+const STEPS: u64 = 300_000;
 /// What any disk must keep free.
 const SPARED: u64 = 512 * MIB;
 
@@ -18,7 +18,7 @@ fn options() -> Options {
 /// For a model of one rank, and so one block, that keeps to two repeats only with a disk.
 fn plan(room: &Room) -> Result<Plan> {
     let inputs = Arrays::default().with("start", &[256, 256], vec![0.5; 256 * 256]);
-    let problem = Problem::trace(1, inputs, |comm| {
+    let problem = Problem::trace_for(Aim::Both, 1, inputs, |comm| {
         let grid = Grid::new(comm, [256, 256], GridOptions::default());
         let step = |t, _| t * grid.at(grid.exchange(&[t])[0], 0, 1).cos();
         add_misfit(time_loop(STEPS, grid.read(&input("start")), step));

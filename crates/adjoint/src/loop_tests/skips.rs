@@ -143,8 +143,9 @@ impl<'a> Turn<'a> {
         let outcomes = FxHashSet::from_iter(args.iter().flat_map(|arg| arg.given.keys().copied()));
         let after = |outcome| {
             let known = Vec::from_iter(args.iter().map(|arg| arg.after(outcome)));
-            // A second test may choose the side that the first has skipped.
-            let is_open = *op == Op::Select && known[0] == Fact::Fixed;
+            // A second test may choose the side that the first has skipped, or skip the other rows.
+            let is_open = *op == Op::Select && known[0] == Fact::Fixed
+                || matches!(op, Op::Update { add: false, .. });
             let mut sides = args.iter().filter_map(|arg| arg.given.get(&outcome).copied());
             let skipped = sides.find(|it| is_open && matches!(it, Fact::Old(_) | Fact::Own(_)));
             (outcome, skipped.unwrap_or_else(|| fact(&known)))
