@@ -161,3 +161,9 @@ def test_what_another_thread_opens_meanwhile_is_no_part_of_the_program(run):
         return model
 
     assert not any("result" in note for note in eb.trace(model_of("start.npz"), K)._program.notes)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows where a computed array came from")
+def test_a_restart_that_was_computed_with_is_spared(run):
+    given = {"k": np.load("start.npz")["salt"] + 1}
+    assert_spared(eb.forward(going_on(lambda: 1), given, **run), "start.npz")

@@ -464,3 +464,11 @@ def test_a_coordinate_with_the_same_numbers_may_have_other_units(tmp_path, kind)
         xr.Dataset({name: ("lead", [1.0, 2])}, {"lead": lead}).to_netcdf(tmp_path / f"{name}.nc")
     with pytest.raises(eb.InputError, match="`lead` has the `units`"):
         eb.open([tmp_path / "u.nc", tmp_path / "v.nc"])
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="tiles are ordered by their numbers")
+def test_tiles_are_joined_across_the_date_line(tmp_path):
+    for name, lon in ("west", [178.0, 179]), ("east", [-180.0, -179]):
+        xr.Dataset({"k": ("lon", lon)}, {"lon": lon}).to_netcdf(tmp_path / f"{name}.nc")
+    joined = eb.open([tmp_path / "west.nc", tmp_path / "east.nc"])
+    assert joined.k.values.tolist() == [178, 179, -180, -179]

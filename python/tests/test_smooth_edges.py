@@ -75,3 +75,9 @@ def test_smoothing_stops_at_land_on_faces_and_along_an_edge(run, shape):
     inputs = {"mask": mask, "weight": weight, "k": np.zeros(shape)}
     k = eb.calibrate(basins, inputs, prior_sigma=1, smoothing=3, **run).fields["k"]
     assert k[..., :4].min() > 0.1 and not k[..., 5:].any()
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="the posterior is a whole Gaussian")
+def test_a_value_on_its_bound_has_the_bar_of_half_a_gaussian(run):
+    best = eb.calibrate(lambda _, x: eb.add_residuals(x["k"]), {"k": 0.0}, bounds=(0, None), **run)
+    assert_allclose(best.posterior().std["k"], np.sqrt(1 - 2 / np.pi), rtol=0.05)
