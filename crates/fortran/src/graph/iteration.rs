@@ -14,6 +14,9 @@ pub struct Turns {
     /// The moment at which each began.
     starts: Vec<u64>,
     stored: FxHashSet<u64>,
+    /// By node and variable, the turn in which that first had it.
+    held: FxHashMap<(u64, usize), usize>,
+    /// Each node with a turn that gave it to such a variable again, as scratch that never changes.
     stored_in: FxHashSet<(u64, usize)>,
     /// By node, whether it rests on the loop's state.
     judged: FxHashMap<u64, bool>,
@@ -21,8 +24,8 @@ pub struct Turns {
 
 impl Turns {
     pub fn new(graph: &Graph) -> Self {
-        let (stored, stored_in, judged) = Default::default();
-        Self { starts: vec![graph.moment()], stored, stored_in, judged }
+        let (stored, held, stored_in, judged) = Default::default();
+        Self { starts: vec![graph.moment()], stored, held, stored_in, judged }
     }
 
     pub fn next(&mut self, graph: &Graph) {
@@ -34,10 +37,13 @@ impl Turns {
         node.array().is_some_and(|array| array.data.is_none() && array.id >= self.starts[0])
     }
 
-    pub fn store(&mut self, node: &Node) {
+    pub fn store(&mut self, node: &Node, variable: usize) {
         if let Some(array) = node.array().filter(|_| self.has_made(node)) {
             self.stored.insert(array.id);
-            self.stored_in.insert((array.id, self.starts.len()));
+            let turn = self.starts.len();
+            if *self.held.entry((array.id, variable)).or_insert(turn) < turn {
+                self.stored_in.insert((array.id, turn));
+            }
         }
     }
 
@@ -62,6 +68,14 @@ impl Turns {
             self.judged.insert(array.id, rests);
         }
         test.array().is_some_and(|array| self.judged.get(&array.id) == Some(&true))
+    }
+
+    /// Whether the present turn has worked it out, and has not just read it.
+    pub fn is_new(&self, mut node: &Node) -> bool {
+        while let Some(Array { op: Op::Take(_), args, .. }) = node.array() {
+            node = &args[0];
+        }
+        self.has_made(node) && node.array().is_some_and(|x| Some(&x.id) >= self.starts.last())
     }
 
     /// The comparisons and the signs that the present turn has taken on its way to a value.
@@ -128,15 +142,16 @@ fn masks_that_give(node: &Node, number: f64, depth: usize, masks: &mut Vec<Mask>
 }
 
 impl Node {
-    /// Whether this test compares `value` with something, as that of a maximum or a limit does.
-    pub fn compares(&self, value: &Self) -> bool {
-        self.array().is_some_and(|array| match array.op {
+    /// What this test compares `value` with, if it does.
+    pub fn compares(&self, value: &Self) -> Option<&Self> {
+        let array = self.array()?;
+        match array.op {
             Op::Checked => array.args[0].compares(value),
             Op::Binary(Binary::Less | Binary::LessEqual) => {
-                array.args.iter().any(|x| x.is_same(value))
+                array.args.iter().position(|x| x.is_same(value)).map(|at| &array.args[1 - at])
             }
-            _ => false,
-        })
+            _ => None,
+        }
     }
 
     /// The line that made it.

@@ -51,7 +51,9 @@ impl Watch<'_> {
         let (machine, graph) = (self.machine, self.machine.graph());
         let (mut writes, next) = machine.memory.writes_since(self.start.1);
         writes.retain(|write| write.store.birth.time < self.began);
-        writes.iter().flat_map(|write| &write.value).for_each(|value| self.turns.store(value));
+        for Written { store, value, .. } in &writes {
+            value.iter().for_each(|value| self.turns.store(value, Rc::as_ptr(store).addr()));
+        }
         let ends = self.tests_of_state(machine.mask());
         let mut by_place = FxHashMap::<Place, Vec<&Written>>::default();
         for write in &writes {
@@ -105,7 +107,15 @@ impl Watch<'_> {
         }
         let mut tests = self.tests_of_state(changes);
         // A minimum or a maximum has no jump at which a solver could stop.
-        tests.retain(|test| !values.iter().any(|value| test.compares(value)));
+        tests.retain(|test| {
+            !values.iter().any(|value| {
+                test.compares(value).is_some_and(|other| {
+                    !(self.turns.is_new(other)
+                        && self.turns.is_new(value)
+                        && self.is_of_state(value))
+                })
+            })
+        });
         let mut masks = Vec::from_iter(values.iter().flat_map(|value| self.turns.zeroing(value)));
         // Only tests move this number, as they do in a bisection.
         if !values.iter().any(|value| value.has_slope()) {
@@ -124,7 +134,7 @@ impl Watch<'_> {
         store.rewrite(|node| match self.turns.has_made(node) {
             true => {
                 let steered = graph.steered(node, compared.as_ref().unwrap_or(node));
-                self.turns.store(&steered);
+                self.turns.store(&steered, Rc::as_ptr(store).addr());
                 steered
             }
             false => node.clone(),

@@ -106,6 +106,9 @@ fn a_loop_needs_its_slopes_if_a_test_of_its_state_ends_it_or_skips_a_turn() {
         "do i = 1, 5; RESIDUAL; t = t - (1 - merge(1d0, 0d0, abs(r) < 1d-9)) * r / 4; end do",
         "do i = 1, n; RESIDUAL; t = t - sign(0.5d0**i, r); end do",
         "do i = 1, n; RESIDUAL; if (r > 0) then; t = t - 0.5d0**i; else; t = t + 0.5d0**i; end if; end do",
+        "do i = 1, 5; RESIDUAL; low = t; if (abs(r) > 1d-9) low = STEP; t = low; end do",
+        "do i = 1, n; h(i + 1) = t; if (done) exit; RESIDUAL; t = STEP; done = abs(r) < 1d-9; end do",
+        "t = 3 + x(1); low = x(2); do i = 1, n; r = (low + t) / 2; if (r > 2 / r) then; t = r; else; low = r; end if; end do",
         "RESIDUAL; do while (abs(r) > 1d-9); t = STEP; RESIDUAL; end do",
         "9 RESIDUAL; t = STEP; if (abs(r) > 1d-9) go to 9",
     ];
