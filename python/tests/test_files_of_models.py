@@ -167,3 +167,22 @@ def test_what_another_thread_opens_meanwhile_is_no_part_of_the_program(run):
 def test_a_restart_that_was_computed_with_is_spared(run):
     given = {"k": np.load("start.npz")["salt"] + 1}
     assert_spared(eb.forward(going_on(lambda: 1), given, **run), "start.npz")
+
+
+def test_a_restart_is_known_though_the_model_sees_it_flipped(run):
+    def on_a_map(k):
+        inputs = xr.Dataset({"k": (("lon", "lat"), k)}, {"lat": [3.0, 2, 1], "lon": [0.0, 1]})
+        return eb.forward(going_on(lambda: 1), inputs, **run)
+
+    on_a_map(np.arange(6.0).reshape(2, 3)).save("map.npz")
+    assert_spared(on_a_map(np.load("map.npz")["salt"]), "map.npz")
+
+
+def test_and_by_the_last_number_of_a_series(run):
+    eb.forward(going_on(lambda: [1.5, 2.5]), K, **run).save("series.nc")
+    assert_spared(eb.forward(going_on(lambda: 1), {"k": 3.5}, **run), "series.nc")
+
+
+def test_a_name_may_begin_with_a_tilde(run):
+    eb.forward(going_on(lambda: eb.open("start.nc").salt), K, **run).save("~next.nc")
+    assert eb.open("./~next.nc").salt.values.tolist() == [36, 36]

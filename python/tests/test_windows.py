@@ -196,3 +196,10 @@ def test_one_trace_serves_a_gauge_with_gaps(forward):
 def test_a_table_of_gauges_may_be_empty(gradient, ranks):
     inputs = window(0, gauges=table([1])[:0], points=table([1]))
     assert gradient(counting(6), inputs, wrt="eta", ranks=ranks, interpret=True).misfit == 1
+
+
+def test_but_good_must_keep_some_of_its_values():
+    rows = table([1, 2]).assign(station="Pier", flag="A1")
+    with pytest.raises(eb.InputError, match="only gaps and values that are flagged as bad"):
+        eb.with_gauges(SEA, rows, start=DAY, good=["A"])
+    assert eb.with_gauges(SEA, rows.assign(eta=np.nan), start=DAY, good=["A"])["reading_time"].size

@@ -75,6 +75,12 @@ def _forms(earlier: Dataset, name: str) -> Iterator[str]:
         if (label := earlier.label(name)) and label.is_rearranged:
             flips = {dim: slice(None, None, -1) for dim in label.flipped}
             layouts.append(array.isel(flips).transpose(*label.order))
+    if not hasattr(earlier.variables[name], "dims"):  # An .npz does not say how a model saw it.
+        for dim in array.dims[-2:]:
+            layouts += [x.isel({dim: slice(None, None, -1)}) for x in layouts]
+        layouts += [x.transpose(..., *x.dims[:-3:-1]) for x in layouts if x.ndim > 1]
+    if array.ndim == 1:  # Any other number of a series could match by chance.
+        yield checksum([array[-1:]])
     for x in layouts:
         yield _whole(x)
         for part in parts_of(x) if x.ndim > 1 else ():

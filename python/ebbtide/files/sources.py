@@ -20,7 +20,7 @@ def place_of(file: str | os.PathLike[str]) -> tuple[str, Path]:
     """A file is known by its protocol and its path, however they are spelt. A local one has no
     protocol."""
     if not is_url(file):
-        return "", Path(file).expanduser().resolve()
+        return "", Path(os.path.expanduser(file)).resolve()
     import fsspec
 
     protocol, _, path = os.fspath(file).rpartition("::")[2].partition("://")

@@ -103,7 +103,7 @@ def _tidied(
     decimal, missing = options.get("decimal"), options.get("missing")
 
     parts: dict[Any, pd.DataFrame] = {}
-    units, has_unit = set(), True
+    units, has_unit, had_values = set(), True, False
     for series in all_series:
         part = parts.setdefault(series.station, columns.positions(decimal))
         if "station" not in part:
@@ -111,6 +111,10 @@ def _tidied(
         thousands = series.quantity == "eta" and has_thousands(series.heading, columns, options)
         thousands = thousands if series.quantity in ("eta", "salt") else None
         values = columns.numbers(series.cells, decimal, thousands)
+        values = without_stated(values, columns.stated, missing)
+        # Marks that are plainly gaps need no flag, and those that are flagged need no `missing`.
+        values = without_marks(series.cells, values, part["station"], ())
+        had_values |= bool(values.notna().any())
         values = _sound_values(series, values, part["station"], columns, options)
         factor = None
         if series.quantity == "eta":
@@ -147,7 +151,8 @@ def _tidied(
     if with_gaps and is_read.empty:
         rows = first.assign(time=pd.to_timedelta([]))
         return Tidied(rows, True, frozenset(), True, None, "", columns.map_unit(), False)
-    is_read |= with_gaps
+    # A `good` that keeps none of the values may be a slip.
+    is_read |= with_gaps and (is_read.any() or not had_values or options.get("good") is None)
     if not is_read.any():
         return None
     read = [series.heading for series in all_series]
@@ -207,9 +212,6 @@ def _sound_values(
     options: TableOptions,
 ) -> "pd.Series":
     missing = options.get("missing")
-    values = without_stated(values, columns.stated, missing)
-    # Marks that are plainly gaps need no flag, and those that are flagged need no `missing`.
-    values = without_marks(series.cells, values, stations, ())
     flags = _companions(series, [], columns, "flag") + _companions(series, [], columns, "remark")
     for heading, cells in flags:
         _require_subject(heading, columns, options.get("good"))
