@@ -75,5 +75,5 @@ It was not timed. The old rule did not run on this job.
 - Nothing was measured beyond 63 machines. Stalls must overlap in the end, so a sum that grows without limit may give a very large job too few. A program's earlier jobs correct that, and `--machines` overrides it.
 - Plain ranks were not timed with this rule.
 - All those jobs had about 2,700 crossings, so nothing shows that stalls cost more in a job that has more. A job with 20,000 crossings and 1,000 s of work now gets 6 machines, where it got 25. If stalls go by time alone,
-  that makes it about 1.4 times as slow. The test of placement had that case, and now has ten times the work.
+  that makes it about 1.4 times as slow. The test of placement holds that case to fewer than 8, as the small job above suggests.
 - A cluster's first job has no ratings, and neither has a machine that stayed out for 15 minutes. Such a job takes the slow machines too.

@@ -54,7 +54,7 @@ claim with the longer life. A limit from a third ledger, which knew only one of 
 
 ## What is left
 
-Seeds 0 to 4,399 pass, and the test runs the first 300. At seed 4,400 a result lives too long. A reprieve that a restore
+Seeds 0 to 4,399 pass, and the test runs the first 300. At seed 4,400, which it runs as an expected failure, a result lives too long. A reprieve that a restore
 gives to a whole account goes by stamps, so after a merger it also covers the other ledger's results of that age. Dropping
 such reprieves in a merger would end that, but would write every old result's receipt into one entry of the log.
 

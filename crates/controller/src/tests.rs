@@ -433,6 +433,8 @@ fn a_job_leaves_out_the_machines_that_would_not_shorten_it() {
     };
     assert_eq!(used(100.0, 0, Some(1000), None), 1);
     assert!(used(100.0, 0, Some(10), None) > 16, "the network is fast");
+    // A real job with as little work for each crossing was quickest on 2, and much slower on 8.
+    assert!((2..8).contains(&used(1000.0, 0, Some(1000), None)));
     assert!((8..48).contains(&used(10_000.0, 0, Some(1000), None)));
     assert!(used(1e6, 0, Some(1000), None) > 56);
     assert!(used(1.0, 100 << 30, Some(1000), None) == 4, "it needs their memory");
