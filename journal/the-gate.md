@@ -83,8 +83,9 @@ jobs of `tests/test_comparison.py`, whose steps were quicker: two of 40,000 step
 Two other ways were rejected. Longer jobs change the workloads, and race the next engine. Stopping
 the workers from outside is itself a fault, which the cluster notices.
 
-The limit does not cover one job, of 150,000 steps on one block and with no delays. Its faults have
-landed by step 47,000, so an engine three times as fast would leave it no room.
+[A hold](holding-a-job.md) has since ended most of these races.
+The limit did not cover one job, of 150,000 steps on one block and with no delays. Its faults had
+landed by step 47,000, so an engine three times as fast would have left it no room.
 
 ## A test with little room
 

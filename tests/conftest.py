@@ -1,11 +1,24 @@
 import signal
 
+import holds
 import pytest
 from by_hand import starter
 from harness import Desk, ask, ebbtide
 
 # A shell's background job ignores Ctrl-C, and so would the programs that these tests interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def hold_file(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("EBBTIDE_HOLD", str(tmp_path_factory.mktemp("hold") / "steps"))
+        yield
+
+
+@pytest.fixture(autouse=True)
+def no_hold():
+    holds.file().unlink(missing_ok=True)
 
 
 @pytest.fixture(scope="session")

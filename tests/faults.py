@@ -12,7 +12,20 @@ from pathlib import Path
 
 import psutil
 from cases import coastal
-from harness import alive, ask, descendants, ebbtide, eventually, running, workers
+from harness import (
+    alive,
+    ask,
+    compiling_s,
+    descendants,
+    ebbtide,
+    eventually,
+    finish,
+    parsed,
+    running,
+    start,
+    workers,
+)
+from holds import release
 from test_security import request
 
 # Delays make a small job last, with little work. The budget makes its reverse sweep recompute.
@@ -208,7 +221,9 @@ class Job:
         return eventually(look, what)
 
     def checkpointed(self, sweep):
-        """Waits for this epoch to commit a checkpoint in the sweep."""
+        """Waits for this epoch to commit a checkpoint in the sweep, and ends any hold before it."""
+        if sweep == "reverse":
+            release("forward")
 
         def reached(status):
             kept = place(status["checkpoint"])
@@ -238,6 +253,17 @@ class Job:
 
         return self.until(rests, "its wait for memory")
 
+    def progress(self):
+        """It is empty while the cluster does not answer, which is no failure yet."""
+        done = ebbtide("status", self.id, json=True, **self.where)
+        if done.returncode:
+            return ()
+        status, folder = parsed(done), self.where.get("cluster") or self.where["dir"]
+        return (*place(status), status["fraction"], compiling_s(folder))
+
     def checksum(self):
-        assert ask("wait", self.id, **self.where)["stage"] == "saved"
+        """Ends any hold. The job may take long on a busy machine, but it must not stall."""
+        release()
+        waiting = start("wait", self.id, json=True, **self.where)
+        assert parsed(finish(waiting, self.progress))["stage"] == "saved"
         return ask("verify", self.id, **self.where)["checksum"]

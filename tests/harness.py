@@ -5,8 +5,9 @@ import re
 import signal
 import subprocess
 import sys
+import threading
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,6 +19,7 @@ MODELS = Path(__file__).with_name("small_models.py")
 GRADIENTS = ("gradient_depth", "gradient_log_drag", "gradient_log_mix")
 UNITS = {"B": 1, "KiB": 2**10, "MiB": 2**20}
 PATIENCE_S = 240
+PAUSE_S = 2
 
 
 def words(*arguments, **options):
@@ -39,9 +41,20 @@ def start(*arguments, executable=EXECUTABLE, **options):
     )
 
 
-def finish(process):
+def finish(process, progress=tuple):
+    """Its patience begins anew whenever one of the numbers from `progress` passes its record."""
+    deadline, records = time.monotonic() + PATIENCE_S, {}
     try:
-        stdout, stderr = process.communicate(timeout=PATIENCE_S)
+        while True:
+            try:
+                stdout, stderr = process.communicate(timeout=PATIENCE_S / 8)
+                break
+            except subprocess.TimeoutExpired:
+                for nth, number in enumerate(progress()):
+                    if number > records.get(nth, 0):
+                        deadline, records[nth] = time.monotonic() + PATIENCE_S, number
+                if time.monotonic() >= deadline:
+                    raise
     finally:
         process.kill()
     return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
@@ -134,6 +147,26 @@ def eventually(look, what):
     return found
 
 
+@contextmanager
+def host_pauses():
+    """Lists the times when the host stood still for so long that a node may rightly be given up."""
+    pauses, ended = [], threading.Event()
+
+    def watch(last):
+        while not ended.wait(0.1):
+            if (now := time.monotonic()) - last > PAUSE_S:
+                pauses.append(now - last)
+            last = now
+
+    watcher = threading.Thread(target=watch, args=[time.monotonic()])
+    watcher.start()
+    try:
+        yield pauses
+    finally:
+        ended.set()
+        watcher.join()
+
+
 def alive(process):
     with suppress(psutil.NoSuchProcess):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
@@ -180,6 +213,15 @@ def descendants(processes):
 
 def workers(store):
     return running("worker", descendants(nodes(store)))
+
+
+def compiling_s(store):
+    """The processor time of the compilers that are running."""
+    seconds = 0
+    for process in descendants(nodes(store)):
+        with suppress(psutil.Error):
+            seconds += sum(process.cpu_times()[:2]) if process.name() == "rustc" else 0
+    return seconds
 
 
 def runs_ranks(worker):

@@ -7,15 +7,17 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 import pytest
 from by_hand import await_up, free_address, starter
 from cases import coastal
-from faults import Job, Node, flip_a_bit, send
+from faults import Job, Node, flip_a_bit, strike
 from harness import ask, ebbtide
+from holds import hold
 
 JOB = {"ranks": 6, "memory": "8MiB", "max_recompute": 6, "threads": 1}
+STEPS = 12_000
 
 
 @pytest.fixture(scope="module")
 def inputs(shared_desk):
-    return shared_desk.save(coastal(nx=64, ny=48, steps=12_000, gauges=4, observe_every=50))
+    return shared_desk.save(coastal(nx=64, ny=48, steps=STEPS, gauges=4, observe_every=50))
 
 
 @pytest.fixture(scope="module")
@@ -39,11 +41,13 @@ def nodes(tmp_path, monkeypatch):
         yield nodes
 
 
-def in_reverse(inputs):
-    # Delays give each sweep time for many checkpoints, however fast or busy the machine is.
+def in_reverse(inputs, **more):
+    # The first pass keeps its limit of speed, and so has time for many checkpoints.
+    hold(forward=STEPS + 1, reverse=STEPS // 2)
     where = {"cluster": "cluster.json"}
-    options = JOB | where
+    options = JOB | more | where
     job = Job(ask("submit", "coastal", inputs, machines=3, delays=1, **options)["job"], **where)
+    job.until(lambda status: status["stage"] == "reverse", "the reverse sweep")
     return job, job.checkpointed("reverse")
 
 
@@ -61,12 +65,14 @@ def test_a_second_machine_goes_silent_as_the_first_wakes(nodes, inputs, unbroken
     assert job.checksum() == unbroken
 
 
-def test_anchors_that_are_damaged_in_every_copy_are_done_without(nodes, inputs, unbroken):
-    job, before = in_reverse(inputs)
+@pytest.mark.parametrize("disk", [None, "0"], ids=["with a disk", "with none"])
+def test_anchors_that_are_damaged_in_every_copy_are_done_without(nodes, inputs, unbroken, disk):
+    job, before = in_reverse(inputs, disk=disk)
     workers = [worker for node in nodes.values() for worker in node.workers()]
-    send(workers, SIGSTOP)
-    # Snapshots on disk would outlive the workers, and then no anchor would be read.
-    assert sum(node.empty_scratch() > 0 for node in nodes.values()) == 3
+    strike(workers, SIGSTOP)
+    if disk is None:
+        # Snapshots on disk would outlive the workers, and then no anchor would be read.
+        assert sum(node.empty_scratch() > 0 for node in nodes.values()) == 3
     groups = {group.name for group in Path().glob("node*/store/*-*")}
     epoch = max(group.split("-")[0] for group in groups)
     # The first two checkpoints' states, unless later ones have taken their place.
@@ -74,7 +80,7 @@ def test_anchors_that_are_damaged_in_every_copy_are_done_without(nodes, inputs, 
     for serial in [serial for serial in serials if serial % 2 == 0][:2]:
         for copy in Path().glob(f"node*/store/{epoch}-{serial:x}/*"):
             flip_a_bit(copy)
-    send(workers, SIGKILL)
+    strike(workers, SIGKILL)
     job.resumed(before)
     assert job.checksum() == unbroken
     ended = job.status()

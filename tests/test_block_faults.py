@@ -6,6 +6,7 @@ import pytest
 from cases import coastal
 from faults import Cluster, Job, strike
 from harness import ebbtide
+from holds import hold
 
 # So few repeats need snapshots on disk.
 JOB = {"ranks": 6, "memory": "5MiB", "max_recompute": 2, "threads": 1}
@@ -31,18 +32,11 @@ def three(tmp_path):
     ebbtide("down", dir=tmp_path / "cluster")
 
 
-def submit(cluster, inputs, **changes):
-    # Delays give each sweep time for several checkpoints, however fast or busy the machine is.
+def submit(cluster, inputs, held=(6000, 6000), **changes):
+    hold(*held)
     settings = JOB | {"machines": 3, "delays": 1} | changes
     job = cluster.ask("submit", "coastal", inputs, **settings)["job"]
     return Job(job, cluster=cluster.folder)
-
-
-def checksum_of_a_long_job(job):
-    """It may take minutes on a busy machine, so it is progress that must not stall."""
-    for part in (0.4, 0.55, 0.7, 0.85):
-        job.until(lambda status, part=part: status["fraction"] >= part, "progress")
-    return job.checksum()
 
 
 @pytest.mark.parametrize("number", [SIGKILL, SIGSTOP], ids=["killed", "paused"])
@@ -70,7 +64,7 @@ def test_blocks_at_full_speed_outlive_a_machine(three, desk):
     lost = before["nodes"][0]
     three.nodes[lost].kill()
     assert job.resumed(before, without=lost)["machines"] == 2
-    assert checksum_of_a_long_job(job) == unbroken
+    assert job.checksum() == unbroken
 
 
 def test_halos_are_kept_anew_after_a_kill(three, desk, inputs, unbroken):
@@ -89,14 +83,14 @@ def test_blocks_leave_a_drained_machine_and_grow_onto_it_again(three, desk):
     # A job that is near its end does not grow.
     inputs = desk.save(sea(30_000))
     unbroken = desk.gradient(inputs, **JOB).checksum
-    job = submit(three, inputs)
+    job = submit(three, inputs, held=(25_000, None))
     before = job.checkpointed("forward")
     drained = before["nodes"][2]
     three.ask("drain", drained)
     after = job.resumed(before, without=drained)
     three.ask("drain", drained, undo=True)
     assert (after["machines"], job.resumed(after)["machines"]) == (2, 3)
-    assert checksum_of_a_long_job(job) == unbroken
+    assert job.checksum() == unbroken
 
 
 def test_a_spare_takes_a_lost_blocks_seat_and_no_step_is_swept_again(

@@ -16,6 +16,7 @@ from harness import (
     sizes,
     workers,
 )
+from holds import hold
 from test_resident_memory import peak
 
 # With one thread and few snapshots, each sweep is long enough for several checkpoints.
@@ -133,7 +134,8 @@ def test_a_block_that_loses_workers_and_machines_gives_the_same_bits(
 ):
     cluster = own_cluster
     unbroken = shared_desk.start("gradient", "coastal", lasting, **LASTING)
-    job = cluster.ask("submit", "coastal", lasting, machines=1, **LASTING)["job"]
+    hold(forward=100_000, reverse=100_000, paced=False)
+    job = cluster.ask("submit", "coastal", lasting, machines=1, delays=1, **LASTING)["job"]
     job = Job(job, cluster=cluster.folder)
     for sweep, number in [("forward", SIGKILL), ("reverse", SIGSTOP)]:
         before = job.checkpointed(sweep)

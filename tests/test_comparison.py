@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from faults import Cluster, place, strike
 from harness import MODELS, ebbtide, finish, parsed, workers
+from holds import hold, release
 from test_security import request
 
 import ebbtide as eb
@@ -23,11 +24,13 @@ def cluster(tmp_path):
 
 def broken_job(cluster, inputs):
     """Loses its workers once in each sweep."""
+    hold(forward=STEPS // 2, reverse=STEPS // 2)
     job = cluster.submit(inputs, MODEL, wrt="x")
     for sweep in ("forward", "reverse"):
         before = job.checkpointed(sweep)
         strike(workers(cluster.folder), SIGKILL)
         job.resumed(before)
+    release()
     return job
 
 
@@ -62,6 +65,7 @@ TIGHT = {"wrt": "x", "memory": "4MiB", "max_recompute": 6, "disk": 0}
 def test_a_comparison_in_pooled_budgets_outlives_its_lead_in_the_reverse_sweep(cluster, desk):
     inputs = desk.save({"x": np.random.default_rng(0).random(60_000), "steps": 2000, "leak": 0.0})
     roomy = cluster.ask("gradient", MODEL, inputs, ranks=6, wrt="x", out=desk.folder / "a.npz")
+    hold(reverse=500)
     job = cluster.submit(inputs, MODEL, **TIGHT)
     before = job.checkpointed("reverse")
     lead = before["nodes"][0]
@@ -73,18 +77,19 @@ def test_a_comparison_in_pooled_budgets_outlives_its_lead_in_the_reverse_sweep(c
 
 
 def long_rod(desk, leak=0.0):
-    # The forward sweep must outlast the two seconds before the first checkpoint is due.
     return desk.save({"x": np.random.default_rng(0).random(60_000), "steps": 6000, "leak": leak})
 
 
 @pytest.mark.parametrize("leak", [0.0, 1e-4])
 def test_a_comparison_in_pooled_budgets_outlives_a_node_in_each_sweep(cluster, desk, leak):
+    hold(forward=3000, reverse=3000)
     job = cluster.submit(inputs := long_rod(desk, leak), MODEL, **TIGHT)
     for sweep, seat in ("forward", 0), ("reverse", -1):
         before = job.checkpointed(sweep)
         lost = before["nodes"][seat]
         with cluster.without(cluster.nodes[lost], SIGKILL):
             job.resumed(before, without=lost)
+    release()
     if leak:
         done = ebbtide("wait", job.id, cluster=cluster.folder)
         assert done.returncode == 1 and "on 6 ranks and" in done.stderr
@@ -97,6 +102,7 @@ def test_a_comparison_in_pooled_budgets_outlives_a_node_in_each_sweep(cluster, d
 
 
 def test_a_compared_job_goes_on_with_any_budget(cluster, desk):
+    hold(forward=3000)
     job = cluster.submit(
         inputs := long_rod(desk), MODEL, fresh=False, **TIGHT | {"memory": "32MiB"}
     )

@@ -2,12 +2,14 @@
 
 import os
 import re
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
 import pytest
 from by_hand import await_up
 from harness import eventually, in_bytes, sizes, workers
+from holds import hold, release
 
 import ebbtide as eb
 
@@ -39,8 +41,18 @@ def clocks(worker, memory):
             values = np.frombuffer(os.pread(memory, min(2**24, end - at), at))
             for i in np.flatnonzero((values > MARK + 100) & (values <= MARK + STEPS)):
                 found.setdefault(values[i] - MARK, []).append(at + 8 * int(i))
-    # A checkpoint can leave a stale state at any step, with more cells than a snapshot has.
-    return {int(n): found[n] for n in sorted(found) if n % 1 == 0 and len(found[n]) % 64 == 0}
+    return {int(n): found[n] for n in sorted(found) if n % 1 == 0 and len(found[n]) >= 64}
+
+
+@contextmanager
+def memory_after(job, count, steps):
+    """That of the job's worker, which stands still once its status has counted so many steps."""
+    eventually(lambda: getattr(job.status(), count) > steps, f"{steps} {count}")
+    (worker,) = workers(Path("only").resolve())
+    with open(f"/proc/{worker.pid}/mem", "r+b", 0) as file:
+        worker.suspend()
+        yield file.fileno(), clocks(worker, file.fileno())
+        worker.resume()
 
 
 @pytest.mark.parametrize("plain_ranks", [False, True], ids=["blocks", "plain"])
@@ -53,22 +65,30 @@ def test_a_snapshot_that_is_damaged_while_in_use_changes_no_bit(node, made_in, p
     with pytest.raises(eb.Refused) as refusal:
         eb.plan(clocked, INPUTS, memory="1KiB", **options)
     options["memory"] = max(sizes(str(refusal.value)), key=in_bytes)
-    unbroken = eb.gradient(clocked, INPUTS, progress=False, **options)
+    options |= {"fresh": True, "delays": 1}
 
-    job = eb.submit(clocked, INPUTS, fresh=True, delays=1, **options)
-    eventually(lambda: job.status().forward_steps > 0.9 * STEPS, "two snapshots")
-    (worker,) = workers(Path("only").resolve())
-    with open(f"/proc/{worker.pid}/mem", "r+b", 0) as file:
-        memory = file.fileno()
-        worker.suspend()
-        first, second, *_ = clocks(worker, memory)
-        worker.resume()
-        # From there on, steps are repeated from the earliest snapshot, and checkpoints follow.
-        passed = second if made_in == "first pass" else first
-        eventually(lambda: STEPS - job.status().reversed_steps < passed - 20, "the reversal")
-        worker.suspend()
-        for at in next(iter(clocks(worker, memory).values())):
+    # Checkpoints leave stale states in memory, so a job with none shows which are snapshots.
+    hold(forward=STEPS - 400, reverse=0, paced=False)
+    job = eb.submit(clocked, INPUTS, checkpoint_interval=10**6, **options)
+    with memory_after(job, "forward_steps", STEPS - 500) as (_, found):
+        first, second, *_ = found
+    # From there on, steps are repeated from the earliest snapshot, and checkpoints follow.
+    reversed_steps = STEPS - (second if made_in == "first pass" else first) + 20
+    hold(reverse=reversed_steps + 100, paced=False)
+    with memory_after(job, "reversed_steps", reversed_steps) as (_, found):
+        victim = min(found)
+    assert (victim == first) == (made_in == "first pass")
+    release()
+    unbroken = job.result(progress=False)
+
+    hold(forward=STEPS + 1, reverse=reversed_steps + 100)
+    job = eb.submit(clocked, INPUTS, **options)
+    with memory_after(job, "reversed_steps", reversed_steps) as (memory, found):
+        for at in found[victim]:
             os.pwrite(memory, bytes([os.pread(memory, 1, at)[0] ^ 1]), at)
-        worker.resume()
+        assert job.status().reversed_steps < STEPS - victim, "the snapshot had been dropped"
+    hold(reverse=STEPS + 1)
+    eventually(lambda: job.status().recoveries or job.status().stage == "saved", "a recovery")
+    release()
     assert job.result(progress=False).checksum == unbroken.checksum
     assert "memory may be faulty" in Path("only.log").read_text()

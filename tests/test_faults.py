@@ -22,15 +22,20 @@ from harness import (
     ebbtide,
     eventually,
     finish,
+    host_pauses,
     may_run,
     nodes,
     parsed,
+    runs_ranks,
     start,
     workers,
 )
+from holds import hold, release
 from manual import skip
 
 KILL_OR_PAUSE = pytest.mark.parametrize("number", [SIGKILL, SIGSTOP], ids=["kill", "pause"])
+# Of the 5,000 steps of `lasting`. On a calm machine the first checkpoints come before these.
+HELD = {"forward": 2500, "reverse": 1500}
 
 
 @pytest.fixture(scope="module")
@@ -49,8 +54,9 @@ def both_ways(request, monkeypatch):
 
 @pytest.fixture
 def unbroken(shared_desk, inputs, both_ways):
-    run = shared_desk.gradient(inputs, threads=2, **SETTINGS)
-    assert run.report["recoveries"] == 0
+    with host_pauses() as pauses:
+        run = shared_desk.gradient(inputs, threads=2, **SETTINGS)
+    assert run.report["recoveries"] <= len(pauses)
     assert run.report["recomputed_steps"] > 0
     return run.checksum
 
@@ -90,6 +96,7 @@ def resumed_after(job, stuck, without=None):
 
 
 def stuck_saving(job):
+    release()
     status = job.until(lambda status: status["stage"] == "saving", "saving")
     assert ebbtide("verify", job.id, **job.where).returncode == 1
     return status
@@ -99,6 +106,7 @@ def stuck_saving(job):
 @pytest.mark.parametrize("victim", ["node", "leader"])
 def test_losing_a_machine(start_cluster, inputs, unbroken, victim, number):
     cluster = start_cluster()
+    hold(**HELD)
     job = cluster.submit(inputs)
 
     @contextmanager
@@ -136,13 +144,18 @@ def test_losing_a_machine(start_cluster, inputs, unbroken, victim, number):
 @KILL_OR_PAUSE
 def test_losing_a_worker(start_cluster, inputs, unbroken, number):
     cluster = start_cluster()
+    hold(**HELD)
     job = cluster.submit(inputs)
+
+    def new_workers(old):
+        return list(filter(runs_ranks, set(workers(cluster.folder)) - set(old)))
+
     for sweep in ("forward", "reverse"):
         before = job.checkpointed(sweep)
         old = workers(cluster.folder)
-        send(old[1:2], number)
-        new = eventually(lambda old=old: set(workers(cluster.folder)) - set(old), "new workers")
-        send(list(new)[:1], number)
+        strike(list(filter(runs_ranks, old))[1:2], number)
+        new = eventually(lambda old=old: new_workers(old), "new workers")
+        strike(new[:1], number)
         after = job.resumed(before | {"recoveries": before["recoveries"] + 1})
         assert after["machines"] == 3, "a machine is not blamed for its worker"
         assert not any(map(may_run, old))
@@ -158,6 +171,7 @@ def test_losing_a_worker(start_cluster, inputs, unbroken, number):
 def test_kept_payloads_outlive_their_workers(start_cluster, desk, inputs):
     unbroken = desk.gradient(inputs, threads=2, plain_ranks=True, **SETTINGS).checksum
     cluster = start_cluster()
+    hold(**HELD)
     job = cluster.submit(inputs, plain_ranks=True)
     before = job.checkpointed("reverse")
     strike(workers(cluster.folder), SIGKILL)
@@ -175,12 +189,14 @@ def test_a_damaged_copy_of_an_input_is_fetched_again(start_cluster, desk, both_w
     cluster = start_cluster()
     plan = cluster.ask("plan", model, inputs, machines=3, **SETTINGS)
     assert both_ways["plain_ranks"] or plan["block"]["count"] == 3
-    job = cluster.submit(inputs, model)
-    lead = cluster.nodes[job.until(lambda status: status["forward_steps"], "a step")["nodes"][0]]
-    # The reverse sweep reads this record last.
-    assert lead.damage_scratch(forcing[0].tobytes()) == 1
-    assert job.checksum() == unbroken.checksum
-    assert job.status()["recoveries"] == 1
+    hold(forward=10_000)
+    with host_pauses() as pauses:
+        job = cluster.submit(inputs, model)
+        begun = job.until(lambda status: status["forward_steps"], "a step")
+        # The reverse sweep reads this record last.
+        assert cluster.nodes[begun["nodes"][0]].damage_scratch(forcing[0].tobytes()) == 1
+        assert job.checksum() == unbroken.checksum
+    assert 1 <= job.status()["recoveries"] <= 1 + len(pauses)
 
 
 @KILL_OR_PAUSE
@@ -190,6 +206,7 @@ def test_losing_the_client(start_cluster, desk, inputs, unbroken, number):
     def attach():
         return desk.start("gradient", "coastal", inputs, cluster=cluster.folder, **SLOWLY)
 
+    hold(**HELD)
     clients = [attach()]
     try:
         (listed,) = eventually(lambda: cluster.ask("status")["jobs"], "the job")
@@ -229,6 +246,7 @@ def test_the_embedded_cluster_resumes_only_the_same_job(empty_desk, inputs, unbr
     def attach():
         return desk.start("gradient", "coastal", inputs, fresh=False, threads=2, **SLOWLY)
 
+    hold(**HELD)
     client = attach()
     (listed,) = eventually(lambda: ask("status", dir=desk.store)["jobs"], "the job")
     job = Job(listed["job"], dir=desk.store)
@@ -249,11 +267,13 @@ def test_the_embedded_cluster_resumes_only_the_same_job(empty_desk, inputs, unbr
 
     client = attach()
     job.resumed(before)
+    release()
     assert desk.collect(client).checksum == unbroken
 
 
 def test_a_power_cut_and_a_damaged_checkpoint(start_cluster, inputs, unbroken):
     cluster = start_cluster()
+    hold(**HELD)
     job = cluster.submit(inputs)
     before = job.checkpointed("forward")
     for node in cluster.nodes.values():
@@ -274,6 +294,7 @@ def test_a_power_cut_and_a_damaged_checkpoint(start_cluster, inputs, unbroken):
 
 def test_a_job_goes_on_without_the_holders_of_its_checkpoint(start_cluster, inputs, unbroken):
     cluster = start_cluster(5)
+    hold(**HELD)
     job = cluster.submit(inputs)
     older = job.checkpointed("forward")["checkpoint"]
     job.until(lambda status: place(status["checkpoint"]) > place(older), "another checkpoint")
@@ -390,9 +411,10 @@ def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk, both_ways)
             for thread in process.threads():
                 with suppress(ProcessLookupError):
                     os.sched_setaffinity(thread.id, [core])
-        jobs = [cluster.submit(case, delays=None, machines=None) for case in cases]
-        assert jobs[0].checksum() == expected[0]
-        assert jobs[0].status()["recoveries"] == 0
+        with host_pauses() as pauses:
+            jobs = [cluster.submit(case, delays=None, machines=None) for case in cases]
+            assert jobs[0].checksum() == expected[0]
+        assert jobs[0].status()["recoveries"] <= len(pauses)
         eventually(lambda: any(job.status()["stage"] == "reverse" for job in jobs), "a sweep")
         cluster.leader().kill()
     finally:
@@ -417,6 +439,7 @@ def test_a_shared_folder_outlives_its_allocations(tmp_path, inputs, unbroken):
 
     try:
         allocation = allocate(3)
+        hold(**HELD)
         job = Job(
             ask("submit", "coastal", inputs, cluster=folder, machines=3, **SLOWLY)["job"],
             cluster=folder,
@@ -486,6 +509,7 @@ def test_open_messages_and_sums_outlive_a_machine(start_cluster, desk):
     )
     unbroken = desk.gradient(inputs, model, wrt="x", threads=2, **SETTINGS)
     cluster = start_cluster()
+    hold(forward=15_000, reverse=15_000)
     job = cluster.submit(inputs, model, wrt="x")
     for sweep, number in [("forward", SIGSTOP), ("reverse", SIGKILL)]:
         before = job.checkpointed(sweep)

@@ -6,6 +6,7 @@ from signal import SIGKILL
 import tank
 from faults import SETTINGS, Cluster
 from harness import finish, parsed
+from holds import hold
 
 MODEL = f"{Path(tank.__file__)}:tank"
 
@@ -15,6 +16,7 @@ def test_its_gradient_outlives_a_machine(desk):
     unbroken = parsed(finish(desk.start("gradient", MODEL, inputs, threads=2, **SETTINGS)))
     cluster = Cluster(desk.folder / "cluster", 3)
     try:
+        hold(reverse=1000)
         job = cluster.submit(inputs, MODEL)
         before = job.checkpointed("reverse")
         node = cluster.nodes[before["nodes"][0]]

@@ -4,6 +4,7 @@ from signal import SIGKILL
 
 import numpy as np
 from faults import Cluster, Job
+from holds import hold
 
 import ebbtide as eb
 
@@ -39,6 +40,7 @@ def test_a_job_with_observations_outlives_a_machine_in_each_sweep(desk, tmp_path
     unbroken = eb.gradient(f"{model}:model", inputs, dir=tmp_path / "one", progress=False, **JOB)
     cluster = Cluster(tmp_path / "cluster", 3)
     try:
+        hold(forward=3000, reverse=3000)
         asked = cluster.ask("submit", f"{model}:model", inputs, machines=3, delays=1, **JOB)
         job = Job(asked["job"], cluster=cluster.folder)
         for sweep in ("forward", "reverse"):

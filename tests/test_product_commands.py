@@ -7,6 +7,7 @@ import pytest
 import xarray
 from faults import SETTINGS, SLOWLY, Cluster, Job, lasting
 from harness import ask, ebbtide, eventually, finish, parsed, start
+from holds import hold, release
 
 MODEL = """
 import ebbtide as eb
@@ -99,6 +100,7 @@ def test_a_hessian_product_outlives_a_machine_in_each_sweep(desk, tmp_path):
             "out": tmp_path / "out.npz",
             "json": True,
         }
+        hold(forward=2500, reverse=1500)
         client = start("hvp", "coastal", inputs, **SLOWLY | options | where)
         listed = eventually(lambda: cluster.ask("status")["jobs"], "the job")
         job = Job(listed[0]["job"], cluster=cluster.folder)
@@ -106,6 +108,7 @@ def test_a_hessian_product_outlives_a_machine_in_each_sweep(desk, tmp_path):
             before = job.checkpointed(sweep)
             with cluster.without(cluster.nodes[lost := before["nodes"][-1]], SIGKILL):
                 job.resumed(before, without=lost)
+        release()
         assert parsed(finish(client))["checksum"] == unbroken["checksum"]
     finally:
         cluster.down()

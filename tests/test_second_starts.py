@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from faults import SETTINGS, Cluster, place, strike
 from harness import ebbtide, finish, parsed, workers
+from holds import hold
 
 import ebbtide as eb
 
@@ -43,12 +44,15 @@ def test_faults_before_and_after_a_second_start(cluster, desk, plain_ranks):
         finish(desk.start("gradient", MODEL, inputs, threads=2, **SETTINGS, **options))
     )
     assert unbroken["recoveries"] == 1
+    hold(reverse=STEPS // 2)
     job = cluster.submit(inputs, MODEL, **options)
 
     before = job.checkpointed("reverse")
     strike(workers(cluster.folder), SIGKILL)
     first = job.resumed(before)
+    hold(forward=STEPS // 2)
     second = job.until(lambda status: status["stage"] == "forward", "the second start")
+    hold(forward=STEPS // 2, reverse=STEPS // 2)
     assert second["recoveries"] > first["recoveries"]
     assert place(second["resumed_from"]) == (0, 0)
 

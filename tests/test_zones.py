@@ -6,6 +6,7 @@ import signal
 import pytest
 from faults import SETTINGS, Cluster, lasting, place
 from harness import alive, ask, ebbtide, eventually
+from holds import hold
 
 
 @pytest.fixture
@@ -22,6 +23,7 @@ def test_one_of_three_zones_is_lost_under_load(zoned, desk, number):
     unbroken = desk.gradient(inputs, threads=2, **SETTINGS).checksum
     saved = [zoned.submit(inputs, machines=1, delays=0) for _ in range(3)]
     assert {job.checksum() for job in saved} == {unbroken}
+    hold(forward=2500)
     running = [zoned.submit(inputs) for _ in range(2)]
     before = [job.checkpointed("forward") for job in running]
 
