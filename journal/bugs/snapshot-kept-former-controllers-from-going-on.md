@@ -12,3 +12,8 @@ if the change of controllers had been a 200th entry of the log.
 **Cost.** The log is that much longer for a while.
 
 **Test.** The scene `shrunk at a snapshot`.
+
+**A second cause.** The script still failed now and then, with no snapshot in the way. A node noted the operator's word, and
+only then forgot the lost voters, which takes a write. If its log went back during that write, its record still named only
+the lost voter, and it waited for that one after its restart. It now forgets first. The simulation's writes take no time,
+so only that script shows this.

@@ -179,10 +179,12 @@ impl Node {
 
     pub(super) fn begin_salvage(&self, Salvage { survivors, is_for_good }: Salvage) -> Result<()> {
         tracing::warn!(event = "salvaging");
+        // First, since the log may go back as soon as the word is noted, and goes by the record then.
+        let forgotten = if is_for_good { self.forget_lost_last_voters(&survivors) } else { Ok(()) };
         self.known.send_modify(|known| {
             (known.lease.survivors, known.lease.is_for_good) = (survivors, is_for_good)
         });
-        self.forget_lost_last_voters()
+        forgotten
     }
 
     pub(super) fn is_salvaged(&self) -> bool {

@@ -54,9 +54,9 @@ impl Node {
     }
 
     /// Or the former voters would wait for the entries that this node has heard of.
-    pub(crate) fn forget_lost_last_voters(&self) -> Result<()> {
+    pub(crate) fn forget_lost_last_voters(&self, survivors: &BTreeSet<String>) -> Result<()> {
         let last = self.record().controllers;
-        let lost = last.iter().filter(|address| self.is_given_up(address));
+        let lost = last.iter().filter(|address| !survivors.contains(*address));
         if last.len() < self.voters && 2 * lost.count() > last.len() {
             self.inherit(|_| None)?;
             self.known.send_modify(|known| known.record.committed = None);
