@@ -13,7 +13,10 @@ if the change of controllers had been a 200th entry of the log.
 
 **Test.** The scene `shrunk at a snapshot`.
 
-**A second cause.** The script still failed now and then, with no snapshot in the way. A node noted the operator's word, and
-only then forgot the lost voters, which takes a write. If its log went back during that write, its record still named only
-the lost voter, and it waited for that one after its restart. It now forgets first. The simulation's writes take no time,
-so only that script shows this.
+**A second cause.** The script still failed in about one run of 15, with no snapshot in the way. A node's record still named
+only the lost voter after its log had gone back, so it waited for that one after its restart. The chore that keeps the record
+on disk ran on during the move, and wrote an older one over it. All chores now end before a move. The simulation's writes
+take no time, so only that script shows this.
+
+**Wrong guess.** A node also noted the operator's word before it forgot the lost voters, and its log could go back in between.
+That order was changed first, and the script failed again.

@@ -293,6 +293,8 @@ impl Node {
             found = self.settle_life() => found,
             found = self.until_moved() => found,
         };
+        // Or one of them could write an older record over that which the move leaves.
+        chores.shutdown().await;
         self.make_move(found)
             .await
             .err()
