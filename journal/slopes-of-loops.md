@@ -75,8 +75,10 @@ A bisection may also add or subtract a step, and so never rest. A turn then take
 through a test of the state, and that is asked about too.
 
 The first rule followed a number only while it was exactly the old one. An independent test lost the
-slope again with a floor, a clipped step, a logarithm or a mask after the skip. So a number now also
-counts as skipped if all its slopes come from its own old value, where they otherwise would not.
+slope again with a floor, a clipped step, a logarithm or a mask after the skip. The second rule took a number
+for skipped if an outcome left it no slope but from its own old value. Another independent test showed
+that this refuses a spillway and an ice albedo, whose parameter is on one side of a threshold. So the
+number must again pass unchanged, and floors, clips, `exp` and a second test are followed.
 
 | Spared | Why |
 |---|---|

@@ -10,6 +10,8 @@
 | `plan` refused a job that the cluster ran. | It went by the client's temporary folder. | Nodes report their disks, and it goes by the roomiest, as a submission does. |
 | A node of 128 MiB put several times that into a tmpfs. | Any folder was taken for a disk. | Such a folder gets only the memory that the job's ranks leave. |
 
+**A wrong guess.** A job with too little room was first planned with no limit on repeats. An independent test of the fix showed that a job with no budget then takes one snapshot, and repeats each step 1,400 times. The limit now rises by degrees.
+
 **Tests.** `crates/ebbtide/tests/disks.rs` and `tests/test_disk_room.py`. The log's share has no test of its own.
 
 **Cost.** The cluster's format has a field for the disks. A job that was accepted for a roomier disk than it gets, or for a folder in memory, passes its limit on repeats, and its result warns of that.

@@ -6,7 +6,7 @@
 
 **Cause.** The solve does not pivot, and nothing looked at its pivots.
 
-**Fix.** Elimination is as accurate as its pivots are small beside their rows. A column with a pivot of 2^20 times its row's diagonal and lower band is NaN throughout, and the job fails with the line and the cause. The transposed solve has the same pivots, so it needs no test.
+**Fix.** Elimination is as accurate as its pivots are small beside their rows. A column with a pivot of 2^24 times its row's diagonal and lower band is NaN throughout, and the job fails with the line and the cause. The transposed solve has the same pivots, so it needs no test.
 
 **A wrong guess.** The first guard tested only `upper / pivot`, in two operations. An independent test of the fix showed that this is also large in mixing of contents beside a layer of 1e-7, which needs no pivots. The row's test passes every matrix that is dominant by rows or by columns.
 
@@ -16,4 +16,4 @@
 
 **Cost.** Six operations for each cell of a matrix, beside the wait for its division.
 
-**Left open.** The signal is a NaN, so `where(x > 0, x, 0)` turns it into a zero, as it would any other.
+**Left open.** The signal is a NaN, so `where(x > 0, x, 0)` turns it into a zero, as it would any other. Version 0.5.0 gave up to eight right digits at that bound, so for such a model a rough answer has become a wrong one. A true failure needs a second output of the solve, which every pass and the lift would have to know.

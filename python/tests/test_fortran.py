@@ -553,3 +553,18 @@ def test_a_loop_needs_its_slopes_only_for_inputs_that_its_test_rests_on(tmp_path
     assert gradient("load", slopes="turns") == pytest.approx(1 / 6)
     with pytest.raises(eb.Error, match=r'(?s)t\.f90:4.*slopes="turns"'):
         gradient("load")
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it is taken for a solver")
+def test_a_search_with_a_companion_needs_no_word(gradient, tmp_path):
+    (tmp_path / "peak.f90").write_text(
+        "function s(x)\nreal(8) :: s, x(3), top\ntop = -9\ns = 0\ndo i = 1, 3\n"
+        "if (x(i) > top) then\ntop = x(i)\ns = x(i)**2\nendif\nenddo\nend\n"
+    )
+    library = eb.Fortran(tmp_path / "peak.f90").library()
+
+    def model(comm, inputs):
+        eb.add_misfit(library("s", inputs["x"]))
+
+    found = gradient(model, {"x": np.array([1.0, 3, 2])}, wrt="x", ranks=1, interpret=True)
+    np.testing.assert_allclose(found.gradient["x"], [0, 6, 0])

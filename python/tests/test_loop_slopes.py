@@ -299,6 +299,7 @@ def masked_in_each_step(comm, k):
 
 WORDLESS = {
     "an upwind choice": (substeps(lambda k, h, n: h + np.where(h > 0, k, 2 * k)), 3),
+    "a spillway": (substeps(lambda k, h, n: h / 2 + np.where(h > 0.1, k, 0)), 1.75),
     "a floor": (substeps(lambda k, h, n: np.maximum(h + k, 0)), 3),
     "a running maximum": (substeps(lambda k, h, n: np.where(h > k * n * 3, h, k * n * 3)), 3),
     "a test of the turn": (substeps(lambda k, h, n: np.where(n > 0, h + k, h)), 2),

@@ -27,7 +27,7 @@ def test_a_matrix_need_not_be_dominant(gradient, k2, interpret):
 
 
 @pytest.mark.parametrize("interpret", [True, False])
-@pytest.mark.parametrize("k2", [STANDING, STANDING + 1e-12, STANDING - 1e-8])
+@pytest.mark.parametrize("k2", [STANDING, STANDING + 1e-12, STANDING - 1e-9])
 def test_one_that_needs_pivoting_fails(gradient, k2, interpret):
     with pytest.raises(eb.RunError, match=r"test_pivots\.py.*needs pivoting"):
         gradient(wave, {"k2": k2, "force": FORCE}, wrt="force", ranks=1, interpret=interpret)
@@ -46,7 +46,7 @@ def test_and_is_not_clipped_to_zero(gradient):
 @pytest.mark.parametrize("interpret", [True, False])
 @pytest.mark.parametrize("is_of_contents", [False, True])
 def test_a_layer_may_vanish(gradient, is_of_contents, interpret):
-    """Concentrations scale the matrix's rows, and contents its columns. Mixing keeps the content."""
+    """Concentrations scale the matrix's rows, and contents its columns."""
     thickness = np.array([1.0, 1e-9, 1.0])
     above, below = np.array([0, 1, 1]) / thickness, np.array([1, 1, 0]) / thickness
     bands = (np.roll(below, 1), np.roll(above, -1)) if is_of_contents else (above, below)

@@ -53,6 +53,14 @@ fn a_job_that_is_under_way_makes_do_with_the_room_that_is_left() {
 }
 
 #[test]
+fn and_with_no_budget_it_takes_the_memory_that_keeps_its_repeats_few() {
+    let mut cramped = Room { is_under_way: true, ..room(40 * MIB, &[SPARED], false) };
+    cramped.options.rank_bytes = None;
+    let resumed = plan(&cramped).unwrap();
+    assert!((2 * STEPS..5 * STEPS).contains(&resumed.recomputed_steps), "{resumed}");
+}
+
+#[test]
 fn a_folder_in_memory_has_only_what_the_ranks_leave() {
     let taken = |is_in_memory| {
         let plan = plan(&room(100 * MIB, &[1 << 40], is_in_memory)).unwrap();

@@ -14,9 +14,9 @@ pub const NOBODY: i64 = -2;
 /// The length of a ticket, the integer array that identifies a message: the peer's rank, the step
 /// that sent it (counted over the whole run), its sequence number, and its count of elements.
 pub const TICKET_LEN: usize = 4;
-/// A pivot of an [`Op::Tridiagonal`] may be 2^20 times as large as its row, and so may its errors of
+/// A pivot of an [`Op::Tridiagonal`] may be 2^24 times as large as its row, and so may its errors of
 /// rounding. This is the least square of that ratio's inverse.
-pub const PIVOT_GUARD: f64 = 1.0 / (1u64 << 40) as f64;
+pub const PIVOT_GUARD: f64 = 1.0 / (1u64 << 48) as f64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]

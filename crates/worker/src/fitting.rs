@@ -10,6 +10,8 @@ use ebbtide_runtime::{MachineShare, Machines, Options, PlannedJob, Summary};
 const ALIKE: f64 = 1.1;
 /// The part of a usual machine's cells that any starts with, where cuts slide.
 const LEAST_SHARE: f64 = 0.5;
+/// Of what is added to the limit on repeats, for a job whose disks have too little room.
+const MOST_DOUBLINGS: u32 = 8;
 
 /// The plan for machines of like speed, or the refusal.
 pub fn fit(room: &Room, summary: &Summary) -> Result<PlannedJob> {
@@ -43,8 +45,16 @@ pub(super) fn fit_by_speeds(
     // It has been accepted for disks like the first one, so it makes do with these.
     let free = room.options.free_disk_bytes.or(own);
     if room.is_under_way || free.is_some_and(fits_with) {
-        let options = Options { max_recompute: f64::INFINITY, ..room.options.clone() };
-        let mut job = within(&Room { options, ..room.clone() })?;
+        // A job with no budget takes only the memory that its limit needs, so that rises by degrees.
+        let limits = (0..=MOST_DOUBLINGS).map(|n| room.options.max_recompute + f64::from(1 << n));
+        let eased = |max_recompute| {
+            within(&Room {
+                options: Options { max_recompute, ..room.options.clone() },
+                ..room.clone()
+            })
+        };
+        let mut job =
+            limits.map(eased).find_map(Result::ok).map_or_else(|| eased(f64::INFINITY), Ok)?;
         job.plan.max_recompute = room.options.max_recompute;
         return Ok(job);
     }

@@ -63,6 +63,9 @@ RIGHT = {
     "scaled": at_gauges(lambda c, i, n: 2 * i["seen"][n][c.own] / np.exp(i["sigma"][c.own])),
 }
 WRONG = {
+    "a_test_of_a_weighted_map": lambda c, u, n: np.where(
+        np.where(c.wet > 0, u, 0) * (1 / n) != 0, u, 0
+    ),
     "another_mask": lambda c, u, n: np.where(c.grid.read(c.inputs["other"]) > 0, u, 0),
     "a_low_limit": lambda c, u, n: np.where(c.wet > -2, u, 0),
     "land": lambda c, u, n: np.where(c.wet > 0, 0, u),

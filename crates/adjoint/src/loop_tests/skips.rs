@@ -2,7 +2,7 @@
 //!
 //! Each test is supposed to hold in all cells, and then in none. What follows from that is traced
 //! through selections and through arithmetic with 0 and 1, so `where(done, x, x - step)` and
-//! `x - (1 - done) * step` are alike. A floor or a mask after that gives the number no slope either.
+//! `x - (1 - done) * step` are alike. A floor or a mask after that changes nothing.
 
 use ebbtide_ir::{Binary::*, Block, DType, Inst, Op, Slopes, Tables, Unary::*, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -18,8 +18,8 @@ enum Fact {
     Received,
     /// The elements of a part of the state, as the turn found them.
     Old(Value),
-    /// Its slopes all come from the state: from this part of it, or with `None` from several.
-    Own(Option<Value>),
+    /// Its slopes all come from the state.
+    Own,
     /// It has a slope from outside the loop.
     Fed,
 }
@@ -66,13 +66,10 @@ impl<'a> Turn<'a> {
         turn
     }
 
-    /// The tests that can leave `new` as `old` was, or with no slope but from that.
+    /// The tests that can leave `new` as `old` was.
     pub fn skips(&self, old: Value, new: Value) -> Vec<Value> {
-        let Facts { always, given } = self.of(new);
-        let is_skipped = |fact: Fact| {
-            fact == Fact::Old(old) || always == Fact::Fed && fact == Fact::Own(Some(old))
-        };
-        given.into_iter().filter(|&(_, fact)| is_skipped(fact)).map(|((test, _), _)| test).collect()
+        let given = self.of(new).given.into_iter();
+        given.filter(|&(_, fact)| fact == Fact::Old(old)).map(|((test, _), _)| test).collect()
     }
 
     /// Whether a value has a slope from outside the loop, within one turn.
@@ -136,18 +133,31 @@ impl<'a> Turn<'a> {
         };
         let (args, varies) = (Vec::from_iter(args.iter().map(|&x| self.of(x))), (self.varies)(out));
         let fact = |known: &[Fact]| match follows(op, known).unwrap_or_else(|| mixture(known)) {
-            Fact::Own(_) | Fact::Fed if !varies => Fact::Fixed,
+            Fact::Own | Fact::Fed if !varies => Fact::Fixed,
             fact => fact,
         };
         let always = fact(&Vec::from_iter(args.iter().map(|arg| arg.always)));
         let outcomes = FxHashSet::from_iter(args.iter().flat_map(|arg| arg.given.keys().copied()));
         let after = |outcome| {
             let known = Vec::from_iter(args.iter().map(|arg| arg.after(outcome)));
-            // A second test may choose the side that the first has skipped, or skip the other rows.
-            let is_open = *op == Op::Select && known[0] == Fact::Fixed
-                || matches!(op, Op::Update { add: false, .. });
+            let is_open = match op {
+                // A second test may choose the side that the first has skipped, or skip other rows.
+                Op::Select => known[0] == Fact::Fixed,
+                Op::Update { add, .. } => !add,
+                // A floor seldom binds at an answer, and a step's bounds lie round zero.
+                op => matches!(op, Op::Binary(Min | Max)),
+            };
             let mut sides = args.iter().filter_map(|arg| arg.given.get(&outcome).copied());
-            let skipped = sides.find(|it| is_open && matches!(it, Fact::Old(_) | Fact::Own(_)));
+            let is_skipped = |it: &Fact| {
+                matches!(it, Fact::Old(_)) || *it == Fact::Zero && matches!(op, Op::Binary(_))
+            };
+            let skipped = match known[..] {
+                // The change that a skipped turn proposes.
+                [Fact::Old(a), Fact::Old(b)] if *op == Op::Binary(Sub) && a == b => {
+                    Some(Fact::Zero)
+                }
+                _ => sides.find(|it| is_open && is_skipped(it)),
+            };
             (outcome, skipped.unwrap_or_else(|| fact(&known)))
         };
         let given = outcomes.into_iter().map(after).filter(|&(_, fact)| fact != always).collect();
@@ -182,7 +192,7 @@ fn follows(op: &Op, args: &[Fact]) -> Option<Fact> {
         (Op::Select, &[_, a, b]) if a == b => a,
         // A mask, as an exchange is on blocks.
         (Op::Select, &[_, old @ Old(_), Zero]) => old,
-        (Op::Unary(Not), [Zero]) | (Op::Binary(Or), [One, _] | [_, One]) => One,
+        (Op::Unary(Not | Exp), [Zero]) | (Op::Binary(Or), [One, _] | [_, One]) => One,
         (Op::Unary(Not), [One]) | (Op::Binary(Sub), [One, One]) => Zero,
         (Op::Binary(Mul | And), [Zero, _] | [_, Zero]) | (Op::Binary(Div), [Zero, _]) => Zero,
         (Op::Unary(Neg | Abs) | Op::Reduce { .. }, [Zero]) => Zero,
@@ -203,11 +213,9 @@ fn follows(op: &Op, args: &[Fact]) -> Option<Fact> {
 /// Where the slopes of any function of these come from.
 fn mixture(args: &[Fact]) -> Fact {
     use Fact::*;
-    let own = |fact| if let Old(part) = fact { Own(Some(part)) } else { fact };
-    args.iter().fold(Fixed, |all, &next| match (all, own(next)) {
+    args.iter().fold(Fixed, |all, &next| match (all, next) {
         (Fed, _) | (_, Fed | Received) => Fed,
-        (Own(a), Own(b)) => Own(a.filter(|_| a == b)),
-        (_, next @ Own(_)) => next,
+        (_, Old(_) | Own) => Own,
         _ => all,
     })
 }

@@ -186,7 +186,7 @@ fn solve(line: &[usize], bands: &[Vec<Number>; 3], x: &mut [Number], tape: &mut 
         let divisor = less_product(bands[1][i], lower, c, tape);
         let mut p = binary(Binary::Div, 1.0.into(), divisor, tape);
         c = binary(Binary::Mul, upper, p, tape);
-        if (bands[1][i].value * p.value).hypot(lower.value * p.value) < 0.5f64.powi(20) {
+        if (bands[1][i].value * p.value).hypot(lower.value * p.value) < 0.5f64.powi(24) {
             p.value = f64::NAN;
         }
         d = binary(Binary::Mul, less_product(x[i], lower, d, tape), p, tape);

@@ -27,8 +27,8 @@ pub(super) fn zero_on_land(rank: &RankProgram, recorder: &Recorder) -> FxHashSet
     if !recorder.origins.values().all(|(other, _)| grid.is_same(other)) {
         return FxHashSet::default();
     }
-    let (tables, (known, literals)) = (&rank.tables, Default::default());
-    let mut land = Land { grid, tables, known, literals };
+    let (tables, (known, literals, weighted)) = (&rank.tables, Default::default());
+    let mut land = Land { grid, tables, known, literals, weighted };
     rank.main.visit(&mut |inst| {
         let [out] = inst.outs[..] else { return };
         let made = match recorder.origins.get(&out) {
@@ -50,6 +50,8 @@ struct Land<'a> {
     known: FxHashMap<Value, OnLand>,
     /// The constants that one number fills.
     literals: FxHashMap<Value, f64>,
+    /// Those that a factor may have made NaN on land. A test would turn that into a number.
+    weighted: FxHashSet<Value>,
 }
 
 impl Land<'_> {
@@ -66,6 +68,14 @@ impl Land<'_> {
             }
             _ => {}
         }
+        let is_open =
+            |x| !self.known.contains_key(x) && !self.literals.get(x).is_some_and(|x| x.is_finite());
+        let is_weighted = *op == Op::Binary(Mul) && args.iter().any(is_open)
+            || args.iter().any(|x| self.weighted.contains(x) && self.known.contains_key(x));
+        if is_weighted && self.tables[out].dtype != DType::Float {
+            return None;
+        }
+        self.weighted.extend(is_weighted.then_some(out));
         let plane = self.plane(out)?;
         let layers = self.tables[out].shape.len() - 2;
         let of =
