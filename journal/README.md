@@ -62,6 +62,7 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 - [One reader for every array, and one version of each](one-reader.md)
 - [Saving over a file whose arrays are unread](saving-over-unread-files.md)
 - [Zeros in Zarr 2 cannot always be told from gaps](zeros-in-zarr-2.md)
+- [Wrong readings that have the bytes of right ones](what-no-file-states.md)
 - [Comparing observations with the right thing](observations.md)
 - [Observations are streamed, and sampled at traced cells](casts-and-swaths.md)
 - [Levels that count down, and readings from the deep](the-vertical-of-a-gauge.md)
@@ -98,6 +99,7 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 
 - [One block on one machine](blocks.md)
 - [Whole-grid programs](whole-grid-programs.md)
+- [Verifying the lift](verifying-the-lift.md)
 - [Blocks as the default](blocks-by-default.md)
 - [What blocks have replaced, and what they have not](what-blocks-replaced.md)
 - [How a block knows its fields](fields-in-types.md)
@@ -153,6 +155,7 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 - [Local disk: kept payloads and a second level of snapshots](local-disk.md)
 - [Blocks' snapshots on disk](snapshots-on-disk.md)
 - [Storing every second state](every-second-state.md)
+- [Slow disks: caches give way to what must be durable](slow-disks.md)
 - [Refusing up front](refusals.md)
 - [One rule for whether a job fits](one-rule-for-memory.md)
 
@@ -186,6 +189,7 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 - [Repair under churn](repair.md)
 - [Machines that fail together](zones.md)
 - [Saying that a result is lost](lost-results.md)
+- [When a result's files may be deleted](deleting-results.md)
 - [Storage errors: wait, damaged or stop](storage-errors.md)
 - [Backing up a cluster that runs](backups.md)
 - [The order of decisions, through backups and restores](order-of-decisions.md)
@@ -196,6 +200,7 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 ## Sharing a cluster, and large clusters
 
 - [The queue: turns, sizes, and years of results](queue.md)
+- [Holding machines for a wide job](holding-machines.md)
 - [Overload, and losses under a wide job](overload.md)
 - [The web page, curl and monitoring](web-page.md)
 - [The embedded cluster under a batch system](batch-systems.md)
@@ -236,3 +241,5 @@ replace its design or its figures. The [manual](../README.md#manual) describes t
 - [One wheel, and the compiler that it needs](packaging.md)
 - [Rebuilds](rebuilds.md)
 - [The gate](the-gate.md)
+- [A seeded order of a block's jobs](a-seeded-order-of-jobs.md)
+- [Holding a job for a test](holding-a-job.md)
