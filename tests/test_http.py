@@ -250,8 +250,9 @@ def test_a_job_that_pools_its_budgets_is_one_job_however_it_is_sent(ada, path):
     assert fetched["rank_check"] == "compared with a run on 1 rank"
 
 
-def refused_by_the_scheduler(ada):
-    return ada.get("/v1/submit", *form(machines=4, fresh=""))["job"]
+def test_a_job_for_more_machines_than_there_are_is_refused_when_it_is_submitted(ada):
+    status, answer = ada.ask("/v1/submit", *form(machines=4, fresh=""))
+    assert (status, "machines" in answer["message"]) == (422, True), answer
 
 
 def refused_by_its_plan(ada):
@@ -274,14 +275,11 @@ def refused_by_its_plan(ada):
     return jobs[0]["job"]
 
 
-@pytest.mark.parametrize(
-    ("refused", "why"), [(refused_by_the_scheduler, "machines"), (refused_by_its_plan, "budget")]
-)
-def test_a_refused_job_gives_its_refusal_for_a_result(ada, refused, why):
-    job = refused(ada)
+def test_a_refused_job_gives_its_refusal_for_a_result(ada):
+    job = refused_by_its_plan(ada)
     refusal = ebbtide("wait", job, cluster=ada.file).stderr
     status, answer = ada.ask(f"/v1/jobs/{job}/result.npz")
-    assert why in answer["message"]
+    assert "budget" in answer["message"]
     assert (status, f"refused: {answer['message']}" in refusal) == (422, True), answer
 
 

@@ -3,11 +3,13 @@
 import json
 import subprocess
 import sys
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 from cases import FRUGAL, coastal, endless
 from harness import ask, ebbtide, eventually
+from test_security import request
 
 import ebbtide as eb
 
@@ -86,12 +88,27 @@ def test_anothers_fresh_run_leaves_an_owner_her_own_result(cluster, grant, is_fi
     assert saved(jo, seed) == other.id
 
 
+@contextmanager
+def all_drained(cluster):
+    def drain(undo):
+        for machine in ask("machines", cluster=cluster)["machines"]:
+            change = json.dumps({"Drain": {"address": machine["address"], "undo": undo}})
+            assert request(cluster, "POST", "/v1/changes", change)[0] == 200
+
+    drain(undo=False)
+    try:
+        yield
+    finally:
+        drain(undo=True)
+
+
 def test_a_cancelled_fresh_run_does_not_hide_a_filed_result(cluster, grant):
     kim = grant("kim")
     job = saved(kim, 28, ranks=4)
-    # It asks for a machine that never comes, so it is still queued when it is cancelled.
-    fresh = eb.submit("coastal", coastal(seed=28), ranks=4, machines=4, cluster=kim, fresh=True)
-    assert fresh.cancel().stage == "cancelled"
+    # No machine takes it, so it is still queued when it is cancelled.
+    with all_drained(cluster):
+        fresh = eb.submit("coastal", coastal(seed=28), ranks=4, cluster=kim, fresh=True)
+        assert fresh.cancel().stage == "cancelled"
     ask("limit", listed=0, cluster=cluster)
     eventually(lambda: len(ask("status", cluster=kim)["jobs"]) == 1, "the receipt to be filed")
     ask("limit", listed=8192, cluster=cluster)

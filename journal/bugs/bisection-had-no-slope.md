@@ -10,4 +10,6 @@
 
 **Tests.** `python/tests/test_loop_slopes.py`: the skipping cases of `test_a_loop_that_tests_its_state_needs_the_word`, and `test_so_does_one_whose_turns_have_no_slope`.
 
+**Left open.** A step of zero is lost in `linalg.solve`, and a bisection whose widths come from `wrt` and the turn is the same program as an upwind choice (`test_so_does_every_solver`).
+
 **Cost.** Sub-steps that hold dry cells still need `slopes="turns"`.

@@ -8,6 +8,7 @@ The forward run worked, but the gradient failed with "conjugate gradients did no
 **Cause.** The transposed solve was given the cotangent of those rows too, which no iteration can
 remove.
 
-**Fix.** A row with no equation gets no cotangent, as in `linear_solve`.
+**Fix.** A row with no equation gets no cotangent, as in `linear_solve`. That holds only where
+the solution is zero. An independent test of the fix showed that a guess which stays on land lost its slope.
 
 **Test.** `test_a_solution_may_be_read_on_land`.

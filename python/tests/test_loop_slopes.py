@@ -197,6 +197,28 @@ def test_so_does_a_solver_that_skips_each_unknown_by_itself(products):
             product()
 
 
+def steps_by_the_turn(comm, k):
+    def turn(h, n):
+        return h + np.where(1 / h > k, 1, -1) * 4.4 * k * 0.5**n
+
+    return eb.for_loop(turn, 8.8 * k, 60)
+
+
+def as_a_system(comm, k):
+    def turn(h, _):
+        left = (1 - k * h)[0]
+        return h + np.linalg.solve(np.eye(2) * k, np.where(abs(left) < 1e-9, 0, left))
+
+    return eb.for_loop(turn, 2 * eb.ones(k.shape), 9)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no skip shows in its turn")
+@pytest.mark.parametrize("solver", [steps_by_the_turn, as_a_system])
+def test_so_does_every_solver(products, solver):
+    with pytest.raises(eb.InputError, match=ASKED):
+        products(model_of(solver))[0]()
+
+
 def with_a_history(comm, k, **word):
     """Its turns name their rows, so the compiler writes them out."""
 

@@ -182,7 +182,7 @@ def test_small_rows_that_need_too_many_iterations_fail(forward):
 
 @pytest.mark.parametrize("ranks", [1, 4])
 def test_a_solution_may_be_read_on_land(gradient, ranks):
-    def model(comm, inputs, masks_again=False):
+    def model(comm, inputs, masks_again=False, is_guessed=False):
         grid = eb.Grid(comm, (10, 12))
         wet, k = grid.read_padded(inputs["wet"]), inputs["k"][...]
         own, sides = grid.interior(wet), [(0, 1), (0, -1), (1, 0), (-1, 0)]
@@ -192,7 +192,8 @@ def test_a_solution_may_be_read_on_land(gradient, ranks):
             flows = (grid.at(wet, y=y, x=x) * (t - grid.at(p, y=y, x=x)) for y, x in sides)
             return own * (t + k * sum(flows))
 
-        t = eb.conjugate_gradient(comm, apply, own * grid.read(inputs["start"]))
+        start = grid.read(inputs["start"])
+        t = eb.conjugate_gradient(comm, apply, own * start, guess=start if is_guessed else None)
         p = grid.exchange(own * t if masks_again else t)
         eb.add_misfit(grid.difference(p, "centre", "east") ** 2)
 
@@ -203,3 +204,5 @@ def test_a_solution_may_be_read_on_land(gradient, ranks):
     wanted = gradient(lambda *given: model(*given, True), inputs, **options)
     for name in options["wrt"]:
         np.testing.assert_allclose(found.gradient[name], wanted.gradient[name], atol=1e-9)
+    with pytest.raises(eb.RunError):
+        gradient(lambda *given: model(*given, is_guessed=True), inputs, **options)

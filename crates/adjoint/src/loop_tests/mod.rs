@@ -89,7 +89,7 @@ pub fn check_loops(
             let sources = values_behind(old);
             let is_test = |&x: &Value| !is_real(x) || signs.contains(&x);
             let tests = Vec::from_iter(sources.iter().copied().filter(is_test));
-            (!varies(old) || !state().any(|(_, new)| turn.is_fed(new)))
+            (!varies(old) || !numbers().any(|(_, new)| turn.is_fed(new)))
                 && sources.iter().any(|&x| if varies(old) { turn.is_fed(x) } else { varies(x) })
                 && behind(&tests).contains(&Node::Value(rank, old))
         };

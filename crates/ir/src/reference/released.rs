@@ -22,7 +22,7 @@ fn standing(text: &str) -> Standing {
     let beginnings = [
         ("proved", Standing::Shown),
         ("compared", Standing::Shown),
-        ("not compared with fewer ranks", Standing::NoReference),
+        ("not compared with fewer ranks", Standing::Short),
         ("not compared with one rank", Standing::Short),
         ("not compared, since a check failed", Standing::Short),
         ("not compared, since an earlier version", Standing::Short),

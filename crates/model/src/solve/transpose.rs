@@ -46,7 +46,8 @@ impl Transpose<'_> {
         let of_fixed = (of_fixed, apply(of_fixed));
         let was_spoilt = is_lone & !b.eq(b);
         // No iteration could remove a cotangent there. One image alone might vanish by chance.
-        let is_empty = is_lone & image.eq(0) & self.probe.sizes().eq(0);
+        // A guess that has stayed there might have a slope, so that still fails the job.
+        let is_empty = is_lone & image.eq(0) & self.probe.sizes().eq(0) & self.forward.eq(0);
         let solution = solve(select(was_spoilt | is_empty, 0.0, b));
 
         let (u, _) = normalised(comm, solution);
