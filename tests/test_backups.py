@@ -387,6 +387,25 @@ def test_a_backup_deletes_only_what_it_knows_to_be_removed():
     assert (list(files()), report["unlisted"]) == ([stranger], 1)
 
 
+def test_a_removal_that_did_not_know_the_backups_owners_deletes_nothing_there():
+    old = up("old", 1)
+    ada, bob = user("ada", old), user("bob", old)
+    job = save(ada, 0)
+    old.down()
+    shutil.copytree("old", "copy")
+    old.up()
+    assert save(bob, 0) == job
+    old.ask("backup", "backup")
+    kept = files()
+    old.down()
+    shutil.rmtree("old")
+    Path("copy").rename("old")
+    old.up()
+    ask("remove", job, cluster=ada.file)
+    assert "restore them" in refusal("backup", "backup", cluster="old")
+    assert files() == kept != {}
+
+
 def test_backups_go_on_after_a_restore_and_a_removal():
     old = up("old", 1)
     jobs = [save(operator(old), number) for number in range(3)]

@@ -8,7 +8,7 @@ a user removed a result. Each later backup into that folder was refused, as afte
 **Cause.** The backup named a moment that only the controller's disk had, so the recovered ledger never knew it.
 
 **Fix.** A lone controller gives a backup the ledger as of the last moment that a second disk has, without the
-results that are still `saving`. A backup also counts a result as removed if the ledger has buried its very group.
+results that are still `saving`.
 
 **Cost.** None is known.
 

@@ -46,10 +46,7 @@ impl Transfer<'_> {
         for old in earlier.iter().chain(&folder.intent()) {
             let has_had = ledger.has_had(old);
             for (&job, receipt) in &old.receipts {
-                // Its group shows that even to a ledger which has gone back to before that backup.
-                let is_buried = ledger.results.buried.contains_key(&receipt.result.group.lease);
-                let is_removed =
-                    (has_had(job) || is_buried) && !is_unknown(&ledger, &lost_pages, job);
+                let is_removed = has_had(job) && !is_unknown(&ledger, &lost_pages, job);
                 if listed.contains_key(&job) || is_removed {
                     outdated.insert(receipt.result.hash);
                     known.entry(job).or_insert_with(|| receipt.clone());
