@@ -38,5 +38,5 @@ It then passed 60 seeds.
 ## What is left
 
 A wide job whose user has some cores waits for the jobs that ran before it came, unless their users have more than a fair
-share. The leader's memory of who has passed whom is lost in an election, and those jobs then count as older. A decision
+share. A new leader [tells from the ledger](bugs/wide-job-forgot-who-had-passed-it.md) who has passed whom. A decision
 looks at 64 overdue jobs at most, and holds machines for 8.

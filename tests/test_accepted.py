@@ -72,3 +72,17 @@ def test_only_a_new_job_is_turned_away_for_lack_of_a_compiler(machine):
     kill(worker)
     machine(1, shutil.which("rustc"))
     Job(job.id, **ADMIN).until(lambda status: status["stage"] == "forward", "its steps")
+
+
+def test_a_job_that_came_before_any_machine_waits_for_a_compiler(machine):
+    job = submit()
+    worker = machine(1)
+    until_it_says(job, "waiting for a machine with a compiler")
+    kill(worker)
+    machine(1, shutil.which("rustc"))
+    job.wait(progress=False)
+
+
+def test_a_budget_that_fits_no_schedule_is_refused_before_any_machine_comes(machine):
+    with pytest.raises(eb.Refused):
+        submit(interpret=True, memory="1KiB")

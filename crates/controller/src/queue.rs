@@ -11,7 +11,7 @@ mod round;
 
 pub use express::is_small;
 
-use super::ledger::{Cause, Epoch, Job, Ledger, Predecessor, Seat, Stamp};
+use super::ledger::{Cause, Epoch, Job, Ledger, Predecessor, Seat, Stamp, State};
 use super::placement::{self, Offer, Placing, take};
 use super::rests::Rest;
 use super::searches;
@@ -45,8 +45,10 @@ pub struct Queue {
     blocked: BTreeMap<JobId, Ticks>,
     /// Those of them for which others make way before they are overdue.
     urgent: BTreeSet<JobId>,
-    /// What each running job had when it started, which tells whom it has passed.
-    started: BTreeMap<JobId, holds::Seniority>,
+    /// When each waiting job became its user's first, though an earlier one may be back for a while.
+    fronted: BTreeMap<JobId, Ticks>,
+    /// How each running job started, which tells whom it has passed.
+    started: BTreeMap<JobId, holds::Start>,
     /// The seats that jobs will have once others have left.
     held: Vec<holds::Hold>,
     /// Since when each epoch has been asked to make way.
@@ -288,6 +290,10 @@ impl Queue {
         let stamps: BTreeSet<_> = ledger.epochs().map(|epoch| epoch.id).chain(ends).collect();
         self.rests.retain(|id, _| ledger.jobs.get(id).is_some_and(Job::is_live));
         self.started.retain(|id, _| ledger.jobs.get(id).is_some_and(Job::is_live));
+        self.fronted.retain(|id, _| {
+            let is_resting = self.rests.get(id).is_some_and(|rest| rest.lasts(now));
+            !is_resting && ledger.jobs.get(id).is_some_and(|it| matches!(it.state, State::Queued))
+        });
         self.asked.retain(|stamp, _| stamps.contains(stamp));
         self.seen.retain(|stamp, _| stamps.contains(stamp));
         stamps.into_iter().for_each(|stamp| _ = self.seen.entry(stamp).or_insert(now));

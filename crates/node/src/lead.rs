@@ -21,7 +21,7 @@ mod tasks;
 mod view;
 
 pub use estates::{Estate, Estates};
-pub use memory::is_refusal;
+pub use memory::{AMPLE_BYTES, is_refusal};
 pub use preparation::Deals;
 pub use speeds::Rating;
 

@@ -3,7 +3,7 @@
 use super::Node;
 use super::compiled::Entries;
 use super::epoch_error::EpochError;
-use super::lead::is_refusal;
+use super::lead::{AMPLE_BYTES, is_refusal};
 use super::worker_process::WorkerProcess;
 use ebbtide_contract::Size;
 use ebbtide_controller::ledger::{Applied, Command, Prospect};
@@ -13,7 +13,7 @@ use ebbtide_protocol::stored::name_of;
 use ebbtide_protocol::timeouts::{
     JOINING_AWAITED, LEADING_HOLD, PREPARING_PATIENCE, SCREENING_PATIENCE, SMALL_WORK, TICK,
 };
-use ebbtide_protocol::{Error, JobId, Memory, Result, Spec, Stage};
+use ebbtide_protocol::{Capacity, Error, JobId, Memory, Result, Spec, Stage};
 use ebbtide_store::{Blob, Hash};
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use std::collections::VecDeque;
@@ -24,6 +24,13 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 /// The workers use cores and memory that no job has been given.
 const AT_ONCE: usize = 2;
 const PASSES_KEPT: usize = 1000;
+/// With no machine to go by, a job may hope for any.
+const BOUNDLESS: Memory = Memory { first_bytes: u64::MAX, usable_bytes: u64::MAX };
+
+/// Whether it was accepted by a cluster that had no machine for jobs.
+pub fn came_before_machines(spec: &Spec) -> bool {
+    spec.accepted_with.is_some_and(|it| it.covers(BOUNDLESS))
+}
 
 pub struct Screening {
     /// A user has one at a time, and so cannot hold up the others.
@@ -83,9 +90,7 @@ impl Node {
             return Ok(None);
         };
         let mut seats = spec.layout.roomiest(machines, spec.ranks);
-        // With no machine to go by, it may hope for any.
-        let boundless = Memory { first_bytes: u64::MAX, usable_bytes: u64::MAX };
-        let memory = if seats.is_empty() { boundless } else { Memory::of(&seats, spec.ranks) };
+        let memory = if seats.is_empty() { BOUNDLESS } else { Memory::of(&seats, spec.ranks) };
         spec.accepted_with = Some(memory);
         if spec.search.is_some() && memory.first_bytes < spec.search_bytes() {
             let (needed, most) = (Size(spec.search_bytes()), Size(memory.first_bytes));
@@ -93,8 +98,15 @@ impl Node {
                 format!("the search needs {needed} of one machine, and the largest has {most}");
             return Err(Error::Refused(why));
         }
+        let is_blind = seats.is_empty();
+        // Only its own settings can stand in its way.
+        if is_blind {
+            let ample = Capacity { cores: 1, memory_bytes: AMPLE_BYTES, ..self.me.capacity };
+            seats = spec.layout.roomiest([ample], spec.ranks);
+        }
+        let disk_bytes = if is_blind { u64::MAX } else { disk_bytes };
         // A client that follows a job which starts at once hears as soon from its lead.
-        let Some(&largest) = seats.first().filter(|_| may_wait || !is_followed) else {
+        let Some(&largest) = seats.first().filter(|_| is_blind || may_wait || !is_followed) else {
             return Ok(None);
         };
         if let Some(wanted) = spec.layout.machines {
@@ -149,7 +161,9 @@ impl Node {
         if let Some(result_bytes) = passed_as() {
             return Ok(result_bytes);
         }
-        let build = spec.numerics;
+        let (build, is_blind) = (spec.numerics, came_before_machines(&spec));
+        // This node must not spend the memory that the job only hopes for.
+        let spec = Spec { accepted_with: spec.accepted_with.filter(|_| !is_blind), ..spec };
         let entries = Entries {
             node: &self,
             spec: &spec,
@@ -160,16 +174,19 @@ impl Node {
         };
         let (job, keeping) = match entries.compiled().await {
             Ok(compiled) => compiled,
-            Err(EpochError::Fatal(refusal)) if is_refusal(&refusal) => return Err(refusal),
+            Err(EpochError::Fatal(refusal)) if is_refusal(&refusal) && !is_blind => {
+                return Err(refusal);
+            }
             Err(_) => return Ok(0),
         };
         // The leader's figures are some seconds old.
         let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
         let order = Order::Screen(job.summary.clone(), room.with_disks_like(roomiest));
         let answer = async { WorkerProcess::start(&*self.host, build, order)?.answer().await };
+        // A machine that comes may bring one.
+        let compiler = async { if is_blind { Ok(()) } else { entries.check_compiler(&job).await } };
         // The job's lead will then find it in the store.
-        let (answer, compiler, _) =
-            futures::join!(answer, entries.check_compiler(&job), OptionFuture::from(keeping));
+        let (answer, compiler, _) = futures::join!(answer, compiler, OptionFuture::from(keeping));
         match answer {
             Ok(Event::Screened) => {
                 compiler?;

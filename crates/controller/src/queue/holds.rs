@@ -17,9 +17,15 @@ const MOST_HOLDS: usize = 8;
 /// A job that so many faults have stopped with no progress may well not last this time either.
 const SETBACKS_TRUSTED: usize = 3;
 
-/// Since when a job has been its user's first, and its turn. One that a fault has stopped has no
-/// such time, and so comes before all others.
-pub type Seniority = (Option<Ticks>, Stamp);
+/// How a job came to run. The default is for one that an earlier leader started.
+#[derive(Clone, Copy, Default)]
+pub struct Start {
+    /// When it became its user's first. A recovery does not change that.
+    fronted: Option<Ticks>,
+    is_recovery: bool,
+    /// One for which room was made has passed nobody, or jobs would oust one another in a ring.
+    was_held: bool,
+}
 
 /// A job keeps the seats that it was promised. Were they chosen anew whenever a victim had left,
 /// the victim could start again in its own, and be asked to leave once more.
@@ -111,7 +117,7 @@ impl Queue {
     fn hold(&mut self, now: Ticks, round: &mut Round, id: JobId, job: &Job, ousting: Ousting) {
         // A job that has passed is counted on at once, but is first given the time to end by itself.
         if ousting.victims.iter().all(|victim| self.has_run(now, victim.epoch, SETTLED)) {
-            self.ask_to_leave(now, id, &ousting);
+            self.ask_to_leave(now, id, job, &ousting);
         }
         round.promise(job, &ousting);
         let Ousting { victims, placing, is_swap } = ousting;
@@ -138,6 +144,7 @@ impl Queue {
         firsts.retain(|&(_, (id, _))| !self.is_resting(now, id));
         let since = |id: JobId| self.blocked.get(&id).copied().unwrap_or(now);
         self.blocked = firsts.iter().map(|&(_, (id, _))| (id, since(id))).collect();
+        self.blocked.keys().for_each(|&id| _ = self.fronted.entry(id).or_insert(now));
         self.urgent.retain(|id| self.blocked.contains_key(id));
 
         let is_overdue = |id| self.has_waited(now, id, OVERDUE) || self.urgent.contains(&id);
@@ -166,11 +173,18 @@ impl Queue {
         id: JobId,
         job: &Job,
     ) -> Option<Ousting<'a>> {
-        let (share, seniority) = (round.shares[user], self.seniority(now, id, job));
+        let (share, fronted) = (round.shares[user], self.fronted.get(&id).copied().unwrap_or(now));
         let is_overdue = self.has_waited(now, id, OVERDUE);
         let is_needy = share.cores == 0.0 && self.has_waited(now, id, PROMPT);
         let has_passed = |other: JobId, victim: &Job, epoch: &Epoch| {
-            let is_junior = self.started.get(&other).is_some_and(|&it| it > seniority);
+            let start = self.started.get(&other).copied().unwrap_or_default();
+            let is_junior = match start.fronted {
+                _ if start.was_held || victim.is_search() => false,
+                _ if start.is_recovery && is_displaced(job) => victim.turn > job.turn,
+                Some(since) => is_displaced(job) || (since, victim.turn) > (fronted, job.turn),
+                // All that the ledger tells is that it came later, and began while the job waited.
+                None => victim.turn > job.turn && epoch.id > job.changed,
+            };
             is_junior
                 && match is_displaced(job) {
                     // One that had only just begun when the fault came has little to lose.
@@ -196,8 +210,9 @@ impl Queue {
         })
     }
 
-    fn ask_to_leave(&mut self, now: Ticks, id: JobId, ousting: &Ousting) {
-        let mut takes_a_turn = false;
+    fn ask_to_leave(&mut self, now: Ticks, id: JobId, job: &Job, ousting: &Ousting) {
+        // Its rests grow too, or one that cannot run would stop others every two minutes for good.
+        let mut takes_a_turn = is_doubted(job) && !ousting.victims.is_empty();
         for victim in &ousting.victims {
             if victim.way == Way::IsASearch || (ousting.is_swap && victim.way == Way::MayLose) {
                 self.rests.entry(victim.id).or_default().begin(now);
@@ -211,12 +226,15 @@ impl Queue {
     }
 
     pub(super) fn note_start(&mut self, now: Ticks, id: JobId, job: &Job) {
-        // One for which room was made has passed nobody, or jobs would oust one another in a ring.
-        match self.is_held(id) {
-            true => self.started.remove(&id),
-            false => self.started.insert(id, self.seniority(now, id, job)),
+        let (was_held, is_recovery) = (self.is_held(id), is_displaced(job));
+        let since = self.fronted.remove(&id).unwrap_or(now);
+        let fronted = match (was_held, is_recovery) {
+            (true, _) => Some(0),
+            (_, true) => self.started.get(&id).and_then(|earlier| earlier.fronted),
+            _ => Some(since),
         };
-        if is_displaced(job) && job.setbacks.len() >= SETBACKS_TRUSTED {
+        self.started.insert(id, Start { fronted, is_recovery, was_held });
+        if is_doubted(job) {
             self.rests.entry(id).or_default().begin(now);
         }
     }
@@ -233,8 +251,8 @@ impl Queue {
     fn is_slow_to_leave(&self, now: Ticks, epoch: Stamp) -> bool {
         self.asked.get(&epoch).is_some_and(|since| now - since >= MOVE_AWAITED)
     }
+}
 
-    fn seniority(&self, now: Ticks, id: JobId, job: &Job) -> Seniority {
-        ((!is_displaced(job)).then(|| *self.blocked.get(&id).unwrap_or(&now)), job.turn)
-    }
+fn is_doubted(job: &Job) -> bool {
+    is_displaced(job) && job.setbacks.len() >= SETBACKS_TRUSTED
 }

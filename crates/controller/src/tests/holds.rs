@@ -59,6 +59,54 @@ fn jobs_that_have_passed_give_their_machines_back() {
     assert!(runs(&lab, wide));
 }
 
+fn a_job_that_has_passed_makes_way_after(fault: fn(&mut Lab, [JobId; 2])) {
+    let (mut lab, [first, wide]) = behind_her_own(on(4));
+    let passer = lab.submit("ada", on(1), ENDLESS);
+    lab.pass(60);
+    fault(&mut lab, [first, passer]);
+    lab.pass(10);
+    assert!(runs(&lab, first) && runs(&lab, passer));
+    lab.apply(Command::Cancel("ada".into(), first, None)).unwrap();
+    lab.pass(90);
+    assert!(runs(&lab, wide));
+}
+
+#[test]
+fn who_has_passed_is_known_after_an_earlier_jobs_recovery() {
+    a_job_that_has_passed_makes_way_after(|lab, [first, _]| lab.interrupt(first, Cause::Crash));
+}
+
+#[test]
+fn who_has_passed_is_known_after_its_own_recovery() {
+    a_job_that_has_passed_makes_way_after(|lab, [_, passer]| lab.interrupt(passer, Cause::Crash));
+}
+
+#[test]
+fn who_has_passed_is_known_after_an_election() {
+    a_job_that_has_passed_makes_way_after(|lab, _| lab.elect());
+}
+
+#[test]
+fn others_make_way_ever_more_seldom_for_a_job_that_cannot_run() {
+    for cause in [Cause::HoldersAway { as_of: None }, Cause::InputsAway { as_of: 0 }] {
+        let mut lab = Lab::new(1, 2);
+        let stuck = lab.submit("ada", on(1), ENDLESS);
+        let pass = |lab: &mut Lab, seconds| {
+            for _ in 0..seconds {
+                lab.tick();
+                if runs(lab, stuck) {
+                    lab.interrupt(stuck, cause);
+                }
+            }
+        };
+        pass(&mut lab, 60);
+        let sound = lab.submit("bob", on(1), ENDLESS);
+        pass(&mut lab, 3600);
+        // After 2, 4, 8 and 16 minutes, and 16 more.
+        assert!((1..=6).contains(&lab.runs[&sound].moves), "{:?}", lab.runs[&sound]);
+    }
+}
+
 #[test]
 fn a_job_that_has_lost_a_machine_holds_no_others_behind_a_long_job() {
     let mut lab = Lab::new(4, 2);

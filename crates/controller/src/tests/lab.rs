@@ -69,6 +69,11 @@ impl Lab {
         self.era = Some(era);
     }
 
+    /// The new leader knows only the ledger.
+    pub fn elect(&mut self) {
+        self.soft_state = SoftState::default();
+    }
+
     pub fn change(&mut self, user: &str, change: Change) -> Result<()> {
         self.apply(Command::Change(user.into(), change, None)).map(drop)
     }

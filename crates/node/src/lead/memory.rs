@@ -9,7 +9,7 @@ use ebbtide_protocol::orders::{Compiled, Order, Room};
 use ebbtide_protocol::{Capacity, Error, Memory};
 
 /// More than any machine has, though the most machines' sum does not overflow.
-const AMPLE_BYTES: u64 = 1 << 46;
+pub const AMPLE_BYTES: u64 = 1 << 46;
 
 impl Lead {
     pub fn room(&self) -> Room {

@@ -2,6 +2,7 @@
 
 use super::{Estate, Lead};
 use crate::epoch_error::EpochError;
+use crate::screening::came_before_machines;
 use crate::worker_group::Task;
 use bytes::Bytes;
 use ebbtide_controller::Allocation;
@@ -85,7 +86,10 @@ impl Lead {
     /// A job that starts at once for a waiting client is not screened, so its first lead judges it.
     fn is_accepted(&self) -> bool {
         let Allocation { spec, resume, causes, .. } = &self.allocation;
-        spec.planned_bytes > 0 || !resume.is_empty() || causes.contains(&Cause::Departure)
+        spec.planned_bytes > 0
+            || came_before_machines(spec)
+            || !resume.is_empty()
+            || causes.contains(&Cause::Departure)
     }
 
     async fn prepare(&self) -> Result<PreparedJob, EpochError> {
