@@ -62,7 +62,7 @@ def test_only_a_new_job_is_turned_away_for_lack_of_a_compiler(machine):
     await_up("cluster.json", 2)
     ahead = submit(10**7, interpret=True)
     Job(ahead.id, **ADMIN).until(lambda status: status["stage"] == "forward", "its steps")
-    job = submit(10**7)
+    job = submit(10**7 + 1)
     kill(worker)
     ahead.cancel()
     worker = machine(1)
