@@ -19,6 +19,7 @@ MODELS = Path(__file__).with_name("small_models.py")
 GRADIENTS = ("gradient_depth", "gradient_log_drag", "gradient_log_mix")
 UNITS = {"B": 1, "KiB": 2**10, "MiB": 2**20}
 PATIENCE_S = 240
+LONGEST_S = 3 * PATIENCE_S
 PAUSE_S = 2
 
 
@@ -44,6 +45,7 @@ def start(*arguments, executable=EXECUTABLE, **options):
 def finish(process, progress=tuple):
     """Its patience begins anew whenever one of the numbers from `progress` passes its record."""
     deadline, records = time.monotonic() + PATIENCE_S, {}
+    last = time.monotonic() + LONGEST_S  # A job that crawls is a failure too.
     try:
         while True:
             try:
@@ -53,7 +55,7 @@ def finish(process, progress=tuple):
                 for nth, number in enumerate(progress()):
                     if number > records.get(nth, 0):
                         deadline, records[nth] = time.monotonic() + PATIENCE_S, number
-                if time.monotonic() >= deadline:
+                if time.monotonic() >= min(deadline, last):
                     raise
     finally:
         process.kill()

@@ -147,6 +147,8 @@ def test_a_full_log_gives_way_to_a_new_one(tmp_path):
     Cluster(tmp_path, 1).down()
     logs = [log.read_text() for log in sorted(folder.glob("node.log*"))]
     events = [json.loads(line)["event"] for line in logs[0].splitlines()]
+    # A new cluster takes up its format while it is already stopping.
+    events = [event for event in events if event != "format_upgraded"]
     assert events[-1] == "handover_cut_short" and "node_stopping" in events
     assert (len(logs[1]), logs[2:]) == (16 * 2**20 + 1, ["1", "2"])
 

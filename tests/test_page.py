@@ -212,6 +212,12 @@ def test_long_lists_come_a_page_at_a_time(browser, desk):
         for n in range(1, 121):
             body = json.dumps(spec | {"ranks": n, "series": f"run {n % 60}"})
             assert request(cluster.folder, "POST", "/v1/jobs", body)[0] == 200
+
+        def are_paused():
+            return not any(job["place"] for job in ask("status", cluster=cluster.folder)["jobs"])
+
+        # Nobody waits for them, so one after another leaves its place, and the order changes.
+        eventually(are_paused, "the jobs to pause")
         with link(cluster=cluster.folder) as url:
             browser.open(url)
             browser.sees("1 to 50 of 120")
@@ -367,6 +373,7 @@ def test_a_saved_search_keeps_its_verdict_and_names_its_members(browser, cluster
         browser.open(f"{url}#/calibrations?owner=flo&name={long}")
         browser.sees("not converged", ".title")
         search(long, 20)
-        browser.sees(f"{long}converged", ".title")
+        # The search in between has replaced its course, with which the verdict is kept.
+        browser.sees(f"{long}finished", ".title")
         browser.sees(f"Result{job}", ".figures")
         assert browser.complaints() == []

@@ -142,11 +142,13 @@ impl Controller {
 
 impl<'a> Entry<'a> {
     /// As it stands in a series, which may have asked for it long after it was saved.
-    /// A calibration itself stands last if it has stopped.
+    /// A calibration itself stands last if it has stopped, or has been asked for again.
     fn within(self, series: &str, claim: &'a Claim) -> Self {
         let (entry, is_search) = (self.under(Some(claim)), self.kind == Some(Kind::Calibration));
         let submitted = claim.entry_into(series).unwrap_or(entry.submitted);
-        let submitted = entry.ended.filter(|_| is_search).unwrap_or(0).max(submitted);
+        let asked_again = claim.series.as_deref().filter(|&it| it == series).map(|_| claim.asked());
+        let submitted =
+            entry.ended.max(asked_again).filter(|_| is_search).unwrap_or(0).max(submitted);
         Self { submitted, ended: entry.ended.map(|ended| ended.max(submitted)), ..entry }
     }
 
