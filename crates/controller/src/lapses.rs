@@ -27,6 +27,11 @@ impl Controller {
             {
                 continue;
             }
+            // Only this leader has been told, and the next would wait for their old addresses.
+            let moved = self.moved_away(raft);
+            if !moved.is_empty() {
+                _ = self.commit(Command::Lapse(moved)).await;
+            }
             if self.check_sure().is_err() || !self.holders_of_news().is_empty() {
                 self.doubt_the_absent().await;
                 self.call_the_absent().await;

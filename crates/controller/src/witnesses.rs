@@ -10,13 +10,13 @@
 //! That time limit ends only the users' wait. The ledger first notes who is *unheard*, and
 //! [deletions](super::deletions) wait for those for good.
 
-use super::ledger::{Command, Member, NodeId, Stamp};
+use super::ledger::{Boot, Command, Member, NodeId, Stamp};
 use super::raft::pause_as_leader;
 use super::{Controller, Raft, Request};
 use ebbtide_protocol::timeouts::{ABSENCE_NOTED, RESULT_AWAITED, SURVEY_PATIENCE};
 use ebbtide_protocol::{Error, Result, stored};
 use futures::future::join_all;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use tokio::time::Instant;
 
@@ -25,6 +25,8 @@ use tokio::time::Instant;
 pub struct Witnesses {
     /// The addresses from which heartbeats have come, and those that their folders had before.
     heard: BTreeSet<String>,
+    /// The boots whose folders have started again since.
+    succeeded: BTreeSet<Boot>,
     sure: BTreeSet<NodeId>,
     is_doubt_logged: bool,
 }
@@ -34,10 +36,23 @@ impl Controller {
     pub(super) fn hear_witness(&self, beat: &super::Beat) {
         let mut witnesses = self.witnesses.lock().unwrap();
         witnesses.heard.extend(beat.former.address.iter().chain([&beat.member.address]).cloned());
+        witnesses.succeeded.extend(beat.former.boot);
+        // What has started may be only a copy of its folder.
+        witnesses.succeeded.remove(&beat.member.boot);
         match beat.is_sure {
             true => witnesses.sure.insert(beat.member.id),
             false => witnesses.sure.remove(&beat.member.id),
         };
+    }
+
+    /// The members that are down only because their folders are now at other addresses.
+    pub(super) fn moved_away(&self, raft: &Raft) -> BTreeMap<NodeId, Stamp> {
+        let succeeded = self.witnesses.lock().unwrap().succeeded.clone();
+        let voters = BTreeSet::from_iter(raft.voter_ids());
+        let has_moved = |it: &&Member| succeeded.contains(&it.boot) && !voters.contains(&it.id);
+        let ledger = self.ledger.borrow();
+        let moved = ledger.members.values().filter(has_moved);
+        moved.filter_map(|it| Some((it.id, it.down_since?))).collect()
     }
 
     /// The nodes that may have a transcript. An old disk's own record may be older than its ledger.

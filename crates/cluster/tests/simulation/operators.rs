@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 29] = [
+pub const SCENES: [(&str, fn()); 30] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("reinstalled at once", founders_that_come_back_empty_at_once_found_nothing),
@@ -24,6 +24,7 @@ pub const SCENES: [(&str, fn()); 29] = [
     ("copied", copies_of_all_controllers_leave_the_originals_alone),
     ("most moved", moves::most_controllers_move_at_once),
     ("moved back", moves::a_node_follows_controllers_that_have_moved_and_moved_back),
+    ("moved witness", moves::nobody_waits_for_the_address_that_a_folder_has_left),
     ("swapped", moves::controllers_swap_their_addresses_again_and_again),
     ("moved in haste", moves::controllers_move_again_before_a_move_is_complete),
     ("moves missed", moves::a_node_may_miss_a_move_and_the_move_back),

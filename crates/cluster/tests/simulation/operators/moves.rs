@@ -3,6 +3,7 @@
 use super::{Lab, SETTLING};
 use crate::chance;
 use crate::faults::Fault;
+use crate::keeping::is_result;
 use crate::users::User;
 use crate::world::{address, machine_at};
 use ebbtide_protocol::{Allowance, Change};
@@ -78,6 +79,23 @@ pub fn a_node_follows_controllers_that_have_moved_and_moved_back() {
     lab.restart(&[0, 1, 2, 3], &back);
     lab.assert_are_up(&[0, 1, 2, 3]);
     [early, late].into_iter().for_each(|result| lab.fetch(result));
+}
+
+pub fn nobody_waits_for_the_address_that_a_folder_has_left() {
+    let mut lab = Lab::without_the_last(1, 5, 3);
+    let (job, _) = lab.save();
+    lab.copy(3, 4);
+    lab.user.disks[3].state().contents = Default::default();
+    // It is slower to start than the controllers, which then all start once more.
+    for machines in [&[0, 1, 2][..], &[0, 1, 2, 4], &[0, 1, 2, 4]] {
+        lab.restart(machines, &[0, 1, 2]);
+        lab.assert_are_up(machines);
+    }
+    lab.change(Change::Remove { job, saved_by: None });
+    lab.storm.pass(SETTLING + SETTLING);
+    for disk in &lab.user.disks {
+        assert!(!disk.state().contents.files.keys().any(|path| is_result(path)), "files stay");
+    }
 }
 
 pub fn controllers_swap_their_addresses_again_and_again() {
