@@ -25,8 +25,9 @@ are merged, when it is drained, or when it answers as one of another life.
 A node's 5 minutes make it sure only once the leader has said that the doubt is logged. Otherwise
 controllers that lost their leader within those 5 s would become sure with nothing in the log.
 
-Results from after the doubt are deleted as usual. An absent machine cannot know their groups, so one
-dead machine pins at most what the cluster held when its controllers started.
+Results from after the doubt go as usual when their owners remove them, since an absent machine cannot know
+their groups. The first version took that to hold for retentions too, which was
+[wrong](bugs/late-witness-lost-a-later-result.md): what lapses meanwhile is now withheld.
 
 The pages of the archive from before the doubt stay too. The first version of the fix missed that: a filed
 result that had lapsed was then on no page which a merger read, and went once its witness was heard.

@@ -7,9 +7,9 @@
 use super::ledger::{Command, Ledger, RESULT_SERIAL, Stamp, Twin};
 use super::raft::pause_as_leader;
 use super::{Controller, Raft};
-use ebbtide_protocol::Result;
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::ARCHIVE_INTERVAL;
+use ebbtide_protocol::{Result, stored};
 use ebbtide_store::{Fate, Group};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -44,7 +44,10 @@ impl Controller {
     pub(super) async fn choose_among_twins(&self, raft: &Raft) -> Infallible {
         loop {
             pause_as_leader(raft, ARCHIVE_INTERVAL).await;
-            let twins = Vec::from_iter(self.ledger.borrow().results.twins.values().copied());
+            let mut twins = Vec::from_iter(self.ledger.borrow().results.twins.values().copied());
+            if stored::is_upgraded() {
+                twins.extend(self.unlogged_twins.lock().unwrap().iter());
+            }
             let start = Instant::now();
             for twin in twins {
                 // What fails is tried again in the next round.
@@ -69,7 +72,9 @@ impl Controller {
         {
             return Ok(());
         }
-        self.commit(Command::Choose { twin, kept }).await.map(drop)
+        self.commit(Command::Choose { twin, kept }).await?;
+        self.unlogged_twins.lock().unwrap().retain(|it| *it != twin);
+        Ok(())
     }
 }
 

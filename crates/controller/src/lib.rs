@@ -139,6 +139,8 @@ pub struct Controller {
     transcription: watch::Sender<transcription::Transcription>,
     rosters: Mutex<roster::Rosters>,
     witnesses: Mutex<witnesses::Witnesses>,
+    /// Those that its mergers have found while the ledger was in a version that has no place for them.
+    unlogged_twins: Mutex<Vec<ledger::Twin>>,
     leases: watch::Sender<leases::Leases>,
     /// How many it has issued.
     bulletins: watch::Sender<u64>,
@@ -182,6 +184,7 @@ impl Controller {
             transcription: watch::Sender::default(),
             rosters: Mutex::default(),
             witnesses: Mutex::default(),
+            unlogged_twins: Mutex::default(),
             leases: watch::Sender::default(),
             bulletins: watch::Sender::default(),
             last_led: Mutex::default(),

@@ -500,7 +500,10 @@ impl Controller {
             let next = if after == before { page.clone() } else { read(after).await };
             blocking(|| merger.withhold(number, [page, next]));
         }
-        self.commit(Command::TakeIn(merger.finish().into())).await?;
+        let merged = merger.finish();
+        let unlogged = Vec::from_iter(merged.twins().filter(|_| !stored::is_upgraded()));
+        self.commit(Command::TakeIn(merged.into())).await?;
+        self.unlogged_twins.lock().unwrap().extend(unlogged);
         let stamp = self.ledger.borrow().stamp;
         self.transcription.send_modify(|state| state.began = stamp);
         tracing::warn!(event = "ledger_recovered", results = self.ledger.borrow().results.count);

@@ -22,6 +22,12 @@ pub struct Merged {
     taken: BTreeSet<JobId>,
 }
 
+impl Merged {
+    pub fn twins(&self) -> impl Iterator<Item = super::Twin> {
+        self.ledger.results.twins.values().copied()
+    }
+}
+
 pub struct Merger<'a> {
     ours: &'a Ledger,
     theirs: &'a Ledger,
@@ -273,6 +279,7 @@ impl<'a> Merger<'a> {
             self.merged.gaps.insert(Gap { first, from, to: self.merged.stamp, news });
         }
         let Self { ours, theirs, merged, taken, .. } = &mut self;
+        merged.reprieve_withheld([ours, theirs]);
         merged.results.buried.retain(|lease, _| !merged.results.twins.contains_key(lease));
         let inputs = |are_taken: bool| {
             let jobs = merged.jobs.iter().filter(|(id, _)| taken.contains(id) == are_taken);

@@ -19,6 +19,8 @@ use std::time::Duration;
 
 /// Of one user, who must not be able to make the ledger grow without end.
 const DISCLAIMERS_KEPT: usize = 10_000;
+/// The retention of a withheld claim that has no time left.
+const LAPSED: Option<u64> = Some(0);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Removals {
@@ -226,6 +228,29 @@ impl Ledger {
             (claim.rare.keep_s, claim.kept_from) =
                 (Some(former.keep_s(user, claim)), Some(self.results.lived));
         }
+        self.note_withheld(job, receipt, is_listed);
+    }
+
+    /// Keeps the bytes of a listed result for claims that have lapsed, until all machines are heard.
+    pub(super) fn withhold_lapsed(&mut self, job: JobId, mut receipt: Receipt) {
+        for claim in receipt.owners.values_mut() {
+            claim.rare.keep_s = LAPSED;
+        }
+        self.note_withheld(job, receipt, true);
+    }
+
+    /// For a merger: those claims get the longer retention, if the two ledgers disagree.
+    pub(super) fn reprieve_withheld(&mut self, sides: [&Self; 2]) {
+        let withheld = self.results.removals.withheld.values_mut();
+        for (user, claim) in withheld.flat_map(|it| &mut it.receipt.owners) {
+            let [ours, theirs] = sides.map(|side| side.retention_s(user));
+            if claim.rare.keep_s == LAPSED && ours != theirs {
+                claim.rare.keep_s = Some(ours.max(theirs));
+            }
+        }
+    }
+
+    fn note_withheld(&mut self, job: JobId, mut receipt: Receipt, is_listed: bool) {
         let lease = receipt.result.group.lease;
         self.results.buried.remove(&lease);
         let earlier = self.results.removals.withheld.remove(&lease).map(|it| it.receipt.owners);
@@ -285,7 +310,7 @@ impl Ledger {
         let lived = self.results.lived;
         self.release_withheld(|ledger, job, owner, claim| {
             let age = lived.saturating_sub(claim.kept_from.unwrap_or(lived));
-            Some(age.as_secs()) >= claim.rare.keep_s
+            (Some(age.as_secs()) >= claim.rare.keep_s && ledger.unheard.is_empty())
                 || ledger.standing_claims(job).contains_key(owner)
         });
         let are_all_up = self.up().count() == self.members.len();

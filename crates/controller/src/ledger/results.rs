@@ -284,7 +284,7 @@ impl Ledger {
             if self.page_for(id) == Some(page) {
                 self.results.by_identity.entry(receipt.identity).or_insert(id);
                 self.saved.insert(id, Receipt { touched: self.stamp, ..receipt });
-                self.release(id, Self::has_lapsed);
+                self.release_lapsed(id);
             }
         }
     }
@@ -334,7 +334,7 @@ impl Ledger {
     pub(super) fn prune_results(&mut self) {
         if self.may_have_lapsed() {
             let all: Vec<_> = self.saved.keys().copied().collect();
-            all.into_iter().for_each(|id| self.release(id, Self::has_lapsed));
+            all.into_iter().for_each(|id| self.release_lapsed(id));
         }
     }
 

@@ -4,7 +4,8 @@
 //! a merger would put it under a shorter retention than it had. The operator's next retention for its
 //! owner ends that.
 
-use super::{Claim, Edition, Ledger, Moment, Stamp};
+use super::{Claim, Edition, Ledger, Moment, Receipt, Stamp};
+use ebbtide_protocol::JobId;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -39,12 +40,29 @@ impl Ledger {
             || self.is_cleared(user, claim)
     }
 
+    /// An unheard machine may know that the retention had been lifted, whenever the result was saved.
+    /// So what that alone takes is only withheld.
+    pub(super) fn release_lapsed(&mut self, id: JobId) {
+        if let Some(receipt) = self.saved.get(&id).filter(|_| !self.unheard.is_empty()) {
+            let mut owners = receipt.owners.clone();
+            owners.retain(|user, claim| {
+                self.has_lapsed(user, claim)
+                    && !self.is_cleared(user, claim)
+                    && self.accounts.get(user).is_none_or(|it| it.retention_set <= self.doubted)
+            });
+            if !owners.is_empty() {
+                self.withhold_lapsed(id, Receipt { owners, ..receipt.clone() });
+            }
+        }
+        self.release(id, Self::has_lapsed);
+    }
+
     pub fn may_have_lapsed(&self) -> bool {
         self.shortest_keep_s().is_some()
             || self.accounts.values().any(|it| it.cleared > 0 || !it.clearings.is_empty())
     }
 
-    fn retention_s(&self, user: &str) -> u64 {
+    pub(super) fn retention_s(&self, user: &str) -> u64 {
         self.terms(user).keep_s.unwrap_or(u64::MAX)
     }
 

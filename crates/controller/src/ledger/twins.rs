@@ -23,7 +23,13 @@ impl Ledger {
     pub(super) fn choose(&mut self, Twin { job, result, misfit }: Twin, kept: Option<Blob>) {
         let (listed, lease) = (self.result_of(job), result.group.lease);
         let replaces = kept == Some(result) && listed.is_some();
-        if !(kept == listed || replaces) || self.results.twins.remove(&lease).is_none() {
+        // One that a merger found during an upgrade has not been noted.
+        let is_unnoted = listed != Some(result)
+            && self.page_for(job).is_none()
+            && !self.results.buried.contains_key(&lease);
+        if !(kept == listed || replaces)
+            || !(self.results.twins.remove(&lease).is_some() || is_unnoted)
+        {
             return;
         }
         if !replaces {

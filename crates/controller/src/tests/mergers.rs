@@ -572,3 +572,48 @@ fn crossed_mergers_bury_neither_of_two_results() {
     take_in_as(&mut ours, 3, &theirs);
     assert!(results.iter().all(|&it| is_kept(&ours, it)));
 }
+
+#[test]
+fn what_lapses_while_a_machine_is_unheard_stays_until_that_has_had_its_say() {
+    let retain = |keep_s| {
+        let allowance = Allowance { keep_s, ..Allowance::default() };
+        Change::Allow { user: None, allowance, reset: true }
+    };
+    for is_lifted in [false, true] {
+        let Lab { ledger: mut ours, .. } = Lab::new(1, 8);
+        change(&mut ours, 1, "admin", retain(Some(HOUR_S)));
+        let mut theirs = ours.clone();
+        change(&mut theirs, 2, "admin", retain(Some(HOUR_S).filter(|_| !is_lifted)));
+        commit(&mut ours, 1, 1, Command::Doubt);
+        commit(&mut ours, 1, 0, Command::Unheard(["witness".into()].into()));
+        let job = save(&mut ours, Some(1), 1);
+        let result = ours.saved[&job].result;
+        idle_for_two_hours(&mut ours);
+        assert!(ours.saved.is_empty() && is_kept(&ours, result));
+
+        take_in(&mut ours, &theirs);
+        commit(&mut ours, 1, 0, Command::Unheard([].into()));
+        idle_for_two_hours(&mut ours);
+        assert_eq!(is_kept(&ours, result), is_lifted);
+        if is_lifted {
+            change(&mut ours, 1, "ada", Change::Reinstate { job });
+            idle_for_two_hours(&mut ours);
+            assert_eq!(ours.result_of(job), Some(result));
+        }
+    }
+}
+
+#[test]
+fn a_twin_that_an_older_version_could_not_note_is_chosen_all_the_same() {
+    let ([mut ours, mut theirs], _) = two_lives();
+    let job = save(&mut ours, Some(1), 5);
+    save(&mut theirs, Some(2), 5);
+    take_in_as(&mut ours, 3, &theirs);
+    let (first, (_, twin)) = (ours.saved[&job].result, ours.results.twins.pop_first().unwrap());
+    // The second time changes nothing.
+    for _ in 0..2 {
+        commit(&mut ours, 3, 1, Command::Choose { twin, kept: Some(twin.result) });
+        assert_eq!(ours.result_of(job), Some(twin.result));
+        assert!(is_kept(&ours, twin.result) && !is_kept(&ours, first));
+    }
+}
