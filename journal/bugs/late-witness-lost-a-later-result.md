@@ -13,6 +13,6 @@ would not do, since no ledger would have the receipt.
 
 **Cost.** Beside a dead machine, retention frees quota but no disk, and the ledger keeps each such receipt, until the
 machine is drained or the retention is set again. A cluster that is yet to be upgraded cannot note who is unheard,
-and still has the bug.
+and still has the bug, which a test that is expected to fail shows.
 
 **Test.** `what_lapses_while_a_machine_is_unheard_stays_until_that_has_had_its_say`.

@@ -617,3 +617,19 @@ fn a_twin_that_an_older_version_could_not_note_is_chosen_all_the_same() {
         assert!(is_kept(&ours, twin.result) && !is_kept(&ours, first));
     }
 }
+
+/// Until an upgrade from 0.5.0 has ended, the ledger cannot note who is unheard.
+#[test]
+#[should_panic = "its files are deleted"]
+fn what_lapses_beside_an_unheard_machine_stays_during_an_upgrade_too() {
+    let Lab { ledger: mut ours, .. } = Lab::new(2, 8);
+    let allowance = Allowance { keep_s: Some(HOUR_S), ..Allowance::default() };
+    change(&mut ours, 1, "admin", Change::Allow { user: None, allowance, reset: true });
+    let witness = ours.members[&2].boot;
+    commit(&mut ours, 1, 0, Command::Down(witness));
+    commit(&mut ours, 1, 0, Command::Doubt);
+    let job = save(&mut ours, Some(1), 1);
+    let result = ours.saved[&job].result;
+    idle_for_two_hours(&mut ours);
+    assert!(is_kept(&ours, result), "its files are deleted");
+}
