@@ -33,6 +33,8 @@ pub const SCENES: [(&str, fn()); 8] = [
 
 pub fn a_slow_machine_costs_one_move_and_the_next_job_none() {
     let mut lab = Lab::new();
+    // A damaged halo also starts an epoch, which would be counted as a move.
+    lab.storm.world.network.shared().workers.are_caches_sound = true;
     let usual = lab.run(|_, _| {});
     lab.slow_down(Some(chance::below(MACHINES)));
     let [first, next] = [(); 2].map(|()| lab.run(|_, _| {}));
