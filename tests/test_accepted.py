@@ -60,7 +60,7 @@ def test_a_job_waits_for_a_first_machine_unless_it_has_asked_for_a_number(machin
 def test_only_a_new_job_is_turned_away_for_lack_of_a_compiler(machine):
     worker = machine(1, shutil.which("rustc"))
     await_up("cluster.json", 2)
-    ahead = submit(2 * 10**7, interpret=True)
+    ahead = submit(10**7, interpret=True)
     Job(ahead.id, **ADMIN).until(lambda status: status["stage"] == "forward", "its steps")
     job = submit(10**7 + 1)
     kill(worker)
