@@ -17,3 +17,5 @@
 **Cost.** Six operations for each cell of a matrix, beside the wait for its division.
 
 **Left open.** The signal is a NaN, so `where(x > 0, x, 0)` turns it into a zero, as it would any other. Version 0.5.0 gave up to eight right digits at that bound, so for such a model a rough answer has become a wrong one. A true failure needs a second output of the solve, which every pass and the lift would have to know.
+
+The guard holds for any scaling of rows, but not of columns. If one unknown is in units that are 1e9 times the others', a large lower band hides that the diagonal was rounded away, and the numbers are finite and wrong. An independent test of the fix found that. Leaving the band out of the test would fail the thin layers again.

@@ -43,6 +43,17 @@ def test_and_is_not_clipped_to_zero(gradient):
         gradient(clipped, {"force": FORCE}, wrt="force", ranks=1, interpret=True)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a large band hides the pivot")
+def test_nor_passed_in_other_units(gradient):
+    def scaled(comm, inputs):
+        unit = np.where(np.arange(6) == 2, 1e9, 1.0)
+        bands = np.roll(unit, 1), (0.585786437626905 - 2) * unit, np.roll(unit, -1)
+        eb.add_misfit((eb.tridiagonal(*bands, inputs["force"][...]) * unit) ** 2)
+
+    with pytest.raises(eb.RunError):
+        gradient(scaled, {"force": FORCE[:6]}, wrt="force", ranks=1, interpret=True)
+
+
 @pytest.mark.parametrize("interpret", [True, False])
 @pytest.mark.parametrize("is_of_contents", [False, True])
 def test_a_layer_may_vanish(gradient, is_of_contents, interpret):

@@ -8,6 +8,7 @@ use super::text::trimmed;
 use crate::halt::{refuse, require};
 use crate::read::syntax::*;
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 const STANDARD_INPUT: i64 = 5;
@@ -47,6 +48,8 @@ pub struct Files {
     /// Whether an omitted routine may have left units open that are not listed.
     has_others: bool,
     last_new_unit: i64,
+    /// For each unit, whether a library's call has read it before it has set its place.
+    reads_on: BTreeMap<i64, bool>,
 }
 
 #[derive(Default)]
@@ -55,6 +58,12 @@ struct Connection {
     /// A file is read when it is first needed, since most are opened only to be written.
     cursor: Option<Cursor>,
     longest_record: Option<usize>,
+}
+
+impl Connection {
+    fn place(&self) -> usize {
+        self.cursor.as_ref().map_or(0, |cursor| cursor.at)
+    }
 }
 
 pub enum Failure {
@@ -86,7 +95,22 @@ impl Files {
     }
 
     pub fn leave_at(&mut self, unit: i64, cursor: Cursor) {
+        self.reads_on.entry(unit).or_insert(true);
         self.open.entry(unit).and_modify(|connection| connection.cursor = Some(cursor));
+    }
+
+    /// Gives the places at which a library's call finds the open units.
+    pub fn begin_call(&mut self) -> FxHashMap<i64, usize> {
+        self.reads_on.clear();
+        self.open.iter().map(|(&unit, connection)| (unit, connection.place())).collect()
+    }
+
+    /// A file of which the same call, made again, would read other records.
+    pub fn moved_since(&self, places: &FxHashMap<i64, usize>) -> Option<&Path> {
+        self.reads_on.iter().filter(|(_, reads_on)| **reads_on).find_map(|(unit, _)| {
+            let (connection, found) = (self.open.get(unit)?, places.get(unit).unwrap_or(&0));
+            (connection.place() != *found).then_some(&*connection.path)
+        })
     }
 
     fn exists(&self, path: &Path) -> bool {
@@ -184,6 +208,9 @@ impl Machine {
         } else if !is_plain || !exists {
             files.make(&path);
         }
+        if new.is_some() || position == "rewind" {
+            files.reads_on.entry(unit).or_insert(false);
+        }
         let old = files.open.remove(&unit).filter(|old| old.path == path && position != "rewind");
         let cursor = old.and_then(|old| old.cursor);
         files.open.insert(unit, Connection { path, cursor, longest_record });
@@ -194,6 +221,9 @@ impl Machine {
     pub(super) fn reposition(&self, verb: &str, options: &[Argument]) -> Result<(), Failure> {
         let (unit, deletes) = (self.unit(options), self.word(options, "status") == "delete");
         let files = &mut *self.files.borrow_mut();
+        if matches!(verb, "close" | "rewind") {
+            files.reads_on.entry(unit).or_insert(false);
+        }
         match (verb, files.open.get_mut(&unit)) {
             ("close", _) => {
                 let closed = files.open.remove(&unit).filter(|_| deletes);

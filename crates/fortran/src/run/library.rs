@@ -51,12 +51,20 @@ impl Source {
                 machine.memory.keep(&trial);
             }
             machine.graph().perform(&machine.memory.take_effects(None));
-            let trial = machine.memory.begin();
+            let (trial, places) = (machine.memory.begin(), machine.files.borrow_mut().begin_call());
             let values = machine
                 .call_from_model(call, true)
                 .unwrap_or_else(|| refuse!("a routine must be named"));
             machine.graph().perform(&machine.memory.take_effects(None));
             machine.require_no_memory(&trial, &call.routine);
+            if let Some(path) = machine.files.borrow().moved_since(&places) {
+                refuse!(
+                    "`{}` reads on in {}, which a later call would not see. If this call sets things up, make it with `after`. \
+                     Otherwise pass the records as arguments",
+                    call.routine,
+                    path.display()
+                );
+            }
             Returned { values, unrolled: machine.unrolled() }
         };
         // Instructions take their lines from the source from here on.
