@@ -40,7 +40,11 @@ def test_one_of_three_zones_is_lost_under_load(zoned, desk, number):
     for job, status in zip(running, before, strict=True):
         if any(node.address in status["nodes"] for node in lost):
             assert place(job.status()["resumed_from"]) >= place(status["checkpoint"])
-    assert f"{zone} 0 of 2" in ebbtide("status", cluster=zoned.folder).stderr
+    # The jobs can end sooner than a node's silence counts.
+    eventually(
+        lambda: f"{zone} 0 of 2" in ebbtide("status", cluster=zoned.folder).stderr,
+        "the zone to be down",
+    )
 
 
 def test_up_remembers_zones_and_a_bad_name_is_refused(zoned, tmp_path):

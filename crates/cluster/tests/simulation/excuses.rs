@@ -17,7 +17,7 @@ pub struct Excuses {
     absences: Mutex<Vec<Absence>>,
 }
 
-/// A moment at which two or more machines were out of reach, or had lost data.
+/// A moment at which two or more machines were out of reach, or had lost data or could not read it.
 struct Absence {
     at: Duration,
     machines: BTreeSet<usize>,
@@ -52,6 +52,24 @@ impl Excuses {
             stranded.retain(|path| !state.contents.files.contains_key(path));
         }
         absences.push(Absence { at: now(), machines, stranded });
+    }
+
+    /// One absent machine strands only a file whose other copies are there, but all give errors.
+    pub fn note_unreadable(&self, machines: BTreeSet<usize>, disks: &[&Disk]) {
+        let others = (0..disks.len()).filter(|it| !machines.contains(it)).map(|it| disks[it]);
+        let mut stranded =
+            BTreeSet::from_iter(others.clone().flat_map(|disk| disk.state().unreadable.clone()));
+        let has = |disk: &Disk, path: &String| disk.state().contents.files.contains_key(path);
+        let reads =
+            |disk, path: &String| has(disk, path) && !disk.state().unreadable.contains(path);
+        stranded.retain(|path| {
+            machines.iter().any(|&it| has(disks[it], path))
+                && others.clone().any(|disk| has(disk, path))
+                && !others.clone().any(|disk| reads(disk, path))
+        });
+        if !stranded.is_empty() {
+            self.absences.lock().unwrap().push(Absence { at: now(), machines, stranded });
+        }
     }
 
     /// Whether such machines have had all the copies of some piece of a checkpoint, or of the manifest

@@ -344,9 +344,13 @@ impl Storm {
         });
         self.last_away.extend(away.iter().copied().chain(far_ends).map(|it| (it, now())));
         self.last_away.retain(|_, at| now() < *at + REJOINING);
-        if away.len() > 1 && !shared.workers.written.is_empty() && self.excuses.are_wanted() {
+        if !away.is_empty() && !shared.workers.written.is_empty() && self.excuses.are_wanted() {
             let disks = Vec::from_iter(self.world.machines.iter().map(|it| &it.disk));
-            self.excuses.note_absence(self.last_away.keys().copied().collect(), &disks);
+            if away.len() > 1 {
+                self.excuses.note_absence(self.last_away.keys().copied().collect(), &disks);
+            } else {
+                self.excuses.note_unreadable(away, &disks);
+            }
         }
         drop(shared);
         for machine in 0..count {
