@@ -95,6 +95,11 @@ def least_budget(model, inputs, ask=eb.plan, **options):
     return int(MIB * float(re.search(r"needs ([\d.]+)MiB", str(refusal.value))[1])) + 1
 
 
+def has_reversed(status):
+    """A short job can end between two looks, and a saved one counts no steps."""
+    return status.reversed_steps > 200 or status.stage == "saved"
+
+
 def laplacian(grid, padded):
     at = partial(grid.at, padded)
     return at(x=1) + at(x=-1) + at(y=1) + at(y=-1) - 4 * at()
@@ -122,7 +127,7 @@ def test_ten_times_the_steps_take_no_more_memory(machines, plain_ranks):
         options = {"wrt": "k", "memory": 4 * MIB, "machines": 2, "max_recompute": 4}
         with watching() as sizes:
             job = eb.submit(traced, inputs, cluster="cluster.json", **options)
-            eventually(lambda: job.status().reversed_steps > 200, "the reverse pass")
+            eventually(lambda: has_reversed(job.status()), "the reverse pass")
         job.cancel()
         return max(sizes)
 
